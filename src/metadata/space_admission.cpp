@@ -12,6 +12,8 @@ constexpr Duration kMaximumMeasurementAge = 1500ms;
 constexpr Duration kSummaryPollInterval = 50ms;
 // The copies precede the return of the space, and the smallest reserve must hold all of them.
 constexpr uint64_t kFreedBytesPerCopiedByte = 256;
+// Comparable to the inode row and the request record, which every change writes.
+constexpr uint64_t kMaximumUncheckedRewriteBytes = 256;
 static_assert(kMaximumMeasurementAge + kMaximumSummaryAge < kDefaultShardTimeout);
 
 bool is_summary_overdue(const ShardRouter& router) {
@@ -37,6 +39,11 @@ Status check_available_space(const LeaderContext& leader, uint64_t byte_count) {
 Status check_space_for_history(const LeaderContext& leader, storage::View& view, const Key& key) {
   Status status = check_available_space(leader);
   return status || leader.get_history().would_copy_row(view, key) ? status : Status();
+}
+
+Status check_space_for_rewrite(const LeaderContext& leader, storage::View& view, const Key& key,
+                               uint64_t remaining_bytes) {
+  return remaining_bytes > kMaximumUncheckedRewriteBytes ? check_available_space(leader) : check_space_for_history(leader, view, key);
 }
 
 bool may_free_chunks(const LeaderContext& leader, storage::View& view, InodeId inode) {

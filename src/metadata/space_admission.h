@@ -19,6 +19,10 @@ Status check_available_space(const LeaderContext& leader, uint64_t byte_count = 
 
 // The same for a change of the row `key`, which adds data only if a snapshot keeps its value.
 Status check_space_for_history(const LeaderContext& leader, storage::View& view, const Key& key);
+// The same for a change that leaves `remaining_bytes` of the row `key`. Those are written again,
+// and only a later compaction frees the old value.
+Status check_space_for_rewrite(const LeaderContext& leader, storage::View& view, const Key& key,
+                               uint64_t remaining_bytes);
 
 // True if `inode` has grown by far more than its large rows after the last snapshot that has it.
 // Before feature version 3, those chunks can only be freed together with a copy of its large rows.
@@ -31,11 +35,11 @@ inline constexpr bool kNeedsSpace =
     std::is_same_v<Request, file::CommitWriteRequest> || std::is_same_v<Request, AllocateRequest> ||
     std::is_same_v<Request, SetExtendedAttributeRequest>;
 
-// The further requests that check_space_for_history may refuse.
+// The further requests that check_space_for_rewrite may refuse.
 template <typename Request>
-bool may_need_space_for_history(const LeaderContext& leader, const Request& request) {
+bool may_need_space_for_rewrite(const LeaderContext& leader, const Request& request) {
   if constexpr (std::is_same_v<Request, SetAttributesRequest>)
-    return request.size && !leader.get_snapshot_state().snapshots.empty();
+    return request.size && leader.get_router().get_map().feature_version < kFeatureVersion3;
   return false;
 }
 

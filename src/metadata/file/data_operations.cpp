@@ -2,6 +2,7 @@
 
 #include "metadata/file/attribute_rules.h"
 #include "metadata/file/edit_file.h"
+#include "metadata/file/set_attributes.h"
 #include "metadata/space_admission.h"
 #include "runtime/test_hooks.h"
 
@@ -124,8 +125,11 @@ Task<Result<Attributes>> allocate_range(ShardLeader& leader, AllocateRequest req
         RETURN_IF_ERROR(
             check_data_access(request.credentials, request.token, row.permissions, kAccessWrite));
         if (request.zeroes_range) {
-          if (range.begin < row.inline_size)
-            RETURN_IF_ERROR(check_space_for_history(leader, view, make_inline_key(request.inode)));
+          if (range.end < row.inline_size) {
+            RETURN_IF_ERROR(check_space_for_rewrite(leader, view, make_inline_key(request.inode), row.inline_size));
+          } else if (range.begin < row.inline_size) {
+            RETURN_IF_ERROR(prepare_inline_truncation(leader, view, request.inode, static_cast<uint32_t>(range.begin), editor));
+          }
           RETURN_IF_ERROR(editor.erase_range(range));
         } else {
           RETURN_IF_ERROR(check_available_space(leader, count_unallocated_bytes(row, range)));

@@ -34,14 +34,24 @@ Status check_attribute_write(const Credentials& credentials, const InodeRow& row
   return check_access(credentials, row.permissions, row.type, kAccessWrite);
 }
 
-Status check_attribute_space(const ExtendedAttributeMap& attributes) {
+struct AttributeSizes {
+  size_t list_size = 0;
+  size_t total_bytes = 0;
+};
+
+AttributeSizes compute_attribute_sizes(const ExtendedAttributeMap& attributes) {
   size_t list_size = 0;
   size_t value_bytes = 0;
   for (const auto& [name, value] : attributes) {
     list_size += name.size() + 1;
     value_bytes += value.size();
   }
-  if (list_size <= kMaximumAttributeListSize && list_size + value_bytes <= kMaximumAttributeBytes) {
+  return {list_size, list_size + value_bytes};
+}
+
+Status check_attribute_space(const ExtendedAttributeMap& attributes) {
+  const auto [list_size, total_bytes] = compute_attribute_sizes(attributes);
+  if (list_size <= kMaximumAttributeListSize && total_bytes <= kMaximumAttributeBytes) {
     return {};
   }
   return make_error(ErrorCode::kNoSpace, "extended attributes exceed {} bytes, or {} of names",
@@ -106,7 +116,7 @@ Task<Result<rpc::Empty>> set_extended_attribute(ShardLeader& leader,
     RETURN_IF_ERROR(change_attribute(attributes, request));
     RETURN_IF_ERROR(
         request.mode == ExtendedAttributeMode::kRemove
-            ? check_space_for_history(leader, view, make_extended_attributes_key(request.inode))
+            ? check_space_for_rewrite(leader, view, make_extended_attributes_key(request.inode), compute_attribute_sizes(attributes).total_bytes)
             : check_available_space(leader));
     if (attributes.empty()) {
       view.erase_row(make_extended_attributes_key(request.inode));

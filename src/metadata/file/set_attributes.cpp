@@ -5,18 +5,15 @@
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::file {
-namespace {
 
 Status prepare_inline_truncation(const ShardLeader& leader, storage::View& view, InodeId inode,
                                  uint32_t size, ContentEditor& editor) {
-  Status status = check_space_for_history(leader, view, make_inline_key(inode));
+  Status status = check_space_for_rewrite(leader, view, make_inline_key(inode), size);
   if (leader.get_router().get_map().feature_version < kFeatureVersion3)
     return status || !may_free_chunks(leader, view, inode) ? status : Status();
   if (!status || should_force_path("file.hide_inline_data")) editor.hide_inline_data(size);
   return {};
 }
-
-}  // namespace
 
 Task<Result<Attributes>> set_attributes(ShardLeader& leader, SetAttributesRequest request) {
   co_return co_await edit_file(
