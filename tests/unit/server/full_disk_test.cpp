@@ -148,6 +148,22 @@ class FullClusterSnapshotTest : public FullDiskTest {
                           [&](const storage::Row& /*row*/) { return ++row_count > 0; }))));
     return row_count;
   }
+  size_t count_inline_bytes() {
+    size_t byte_count = 0;
+    const auto add_row = [&](const storage::Row& row) {
+      byte_count += row.value.size();
+      return true;
+    };
+    EXPECT_TRUE(is_ok(simulator_.run_task(admin::visit_rows(get_connection(), kRootShard, contents_, 5s, add_row))));
+    return byte_count;
+  }
+  void delete_snapshot() {
+    EXPECT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
+    simulator_.run_for(1min);
+  }
+  Result<Attributes> punch_hole(uint64_t offset, uint64_t length) {
+    return run_client(session_->call(AllocateRequest{.inode = inode_, .offset = offset, .length = length, .keeps_size = true, .zeroes_range = true}));
+  }
   uint64_t count_chunk_bytes() {
     uint64_t byte_count = 0;
     for (const auto& group : cluster_->get_node(NodeId(0)).get_statistics().chunk_groups)
@@ -285,8 +301,7 @@ TEST_F(FullClusterSnapshotTest, TruncatedInlineRowIsRewrittenOnlyWithAvailableSp
   const metadata::Key truncated_rows(metadata::Table::kTruncatedInlineRow);
   ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 900}))));
   published_files_.at("/frame").resize(900);
-  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
-  simulator_.run_for(1min);
+  delete_snapshot();
   ASSERT_EQ(get_available_bytes(), 0);
   EXPECT_EQ(count_rows(truncated_rows), 1);
   EXPECT_TRUE(is_ok(run_client(read_published_files())));
@@ -297,17 +312,49 @@ TEST_F(FullClusterSnapshotTest, TruncatedInlineRowIsRewrittenOnlyWithAvailableSp
   expect_intact_files();
 }
 
-TEST_F(FullClusterSnapshotTest, KnownIssueTruncationToNonzeroSizeFreesInlineData) {
-  const metadata::Key truncated_rows(metadata::Table::kTruncatedInlineRow);
-  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 1}))));
-  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
+TEST_F(FullClusterSnapshotTest, TruncationWithoutASnapshotRewritesNoInlineData) {
+  delete_snapshot();
+  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 900}))));
+  published_files_.at("/frame").resize(900);
   simulator_.run_for(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rows(truncated_rows), 0), "count_rows");
+  EXPECT_EQ(count_inline_bytes(), 1000);
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+  for (const uint64_t size : {100, 0}) {
+    ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = size}))));
+    EXPECT_EQ(count_inline_bytes(), size);
+  }
+}
+
+TEST_F(FullClusterUpgradeTest, TruncationWithoutASnapshotRewritesNoInlineData) {
+  delete_snapshot();
+  EXPECT_TRUE(has_error(run_client(session_->set_attributes({.inode = inode_, .size = 900})), ErrorCode::kNoSpace));
+  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 0}))));
+  EXPECT_EQ(count_inline_bytes(), 0);
+}
+
+TEST_F(FullClusterSnapshotTest, HoleWithoutASnapshotFreesChunksAndRewritesNoInlineData) {
+  ASSERT_NO_FATAL_FAILURE(fill_cluster_with_file(/*block_count=*/1));
+  delete_snapshot();
+  EXPECT_TRUE(has_error(punch_hole(100, 100), ErrorCode::kNoSpace));
+  ASSERT_TRUE(is_ok(punch_hole(900, 100 + kChunkedFileSize)));
+  std::string& content = published_files_.at("/frame");
+  content.resize(900);
+  content.resize(1000 + kChunkedFileSize);
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_inline_bytes(), 1000);
+  EXPECT_EQ(count_chunk_bytes(), 0);
+  expect_intact_files();
+}
+
+TEST_F(FullClusterSnapshotTest, KnownIssueTruncationToNonzeroSizeFreesInlineData) {
+  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 300}))));
+  delete_snapshot();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_inline_bytes(), 300), "count_inline_bytes");
 
   ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
   simulator_.run_for(1min);
   EXPECT_EQ(count_rows(contents_), 0);
-  EXPECT_EQ(count_rows(truncated_rows), 0);
+  EXPECT_EQ(count_rows(metadata::Key(metadata::Table::kTruncatedInlineRow)), 0);
 }
 
 TEST_F(FullClusterSnapshotTest, WriteAfterATruncationShowsNoTruncatedBytes) {
@@ -322,6 +369,22 @@ TEST_F(FullClusterSnapshotTest, WriteAfterATruncationShowsNoTruncatedBytes) {
   ASSERT_TRUE(is_ok(run_client(session_->call(write))));
   content += std::string(300, '\0') + "x";
   expect_intact_files();
+}
+
+TEST_F(FullDiskTest, RemovalOfAnExtendedAttributeRewritesNoLargeValue) {
+  using enum ExtendedAttributeMode;
+  start_cluster(make_options(3));
+  const InodeId inode = run_client(publish_file("/frame", 1)).value();
+  const auto change_attribute = [&](std::string name, ExtendedAttributeMode mode, size_t size = 0) {
+    return run_client(session_->call(SetExtendedAttributeRequest{.inode = inode, .name = std::move(name), .value = std::string(size, 'x'), .mode = mode}));
+  };
+  ASSERT_TRUE(is_ok(change_attribute("user.small", kSet, 10)));
+  ASSERT_TRUE(is_ok(change_attribute("user.large", kSet, 5000)));
+  leave_little_space({0, 1, 2});
+  simulator_.run_for(5s);
+  EXPECT_TRUE(has_error(change_attribute("user.small", kRemove), ErrorCode::kNoSpace));
+  EXPECT_TRUE(is_ok(change_attribute("user.large", kRemove)));
+  EXPECT_TRUE(is_ok(change_attribute("user.small", kRemove)));
 }
 
 TEST_F(FullDiskTest, OutdatedReportOfAFullClusterCausesNoError) {
@@ -358,6 +421,31 @@ TEST_P(FullDiskFailoverTest, FailureBeforeTheReportOfFreedSpaceCausesNoError) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EachNode, FullDiskFailoverTest, testing::Range(0U, 3U));
+
+TEST_F(FullDiskTest, KnownIssueTwoSilentNodesBesideAFullOneCauseNoError) {
+  start_cluster(make_options(5));
+  const uint32_t leader = collect_status().shards.back().leader.value().value;
+  leave_little_space({(leader + 1) % 5});
+  simulator_.run_for(5s);
+  for (const uint32_t node : {leader, (leader + 2) % 5})
+    cluster_->get_host(NodeId(node)).kill_process();
+  simulator_.run_for(10s);
+  const bool has_no_space = has_error(run_client(publish_file("/frame", 1)), ErrorCode::kNoSpace);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_no_space), "has_no_space");
+}
+
+TEST_F(FullDiskTest, KnownIssueTwoNodesMayFailAfterAFullVoterWasDropped) {
+  start_cluster(make_options(5));
+  ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 1))));
+  fill_disks_for({0}, 20s);
+  for (const uint32_t node : {1, 2}) cluster_->get_host(NodeId(node)).kill_process();
+  get_disk(0).set_capacity(kLargeCapacity);
+  const auto removal = start_on_loop(client_->process.get_main_loop(), session_->remove_entry({}, {kRootInode, "frame"}));
+  simulator_.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(removal.is_ready()), "is_ready");
+  cluster_->start_node(NodeId(1));
+  EXPECT_TRUE(is_ok(simulator_.run_task(removal.get_value())));
+}
 
 TEST_F(FullDiskTest, FsckNamesAFullDiskInsteadOfWaitingForIt) {
   simulation::ClusterOptions options = make_options(3);
