@@ -144,15 +144,12 @@ Status create_private_directory(const std::string& directory) {
                     directory, error.message());
 }
 
-// A small disk has a small reserve, which must hold a flush and the copy of a blob file.
-void limit_file_sizes_to_disk(rocksdb::Options& options, const std::string& directory) {
+// A small disk has a small reserve, which must hold a flush and the output of a compaction.
+uint64_t compute_file_size_limit(const std::string& directory) {
   // After an error, the capacity is the maximum value, and opening the database fails.
   std::error_code error;
   const uint64_t disk_bytes = std::filesystem::space(directory, error).capacity;
-  const uint64_t byte_limit =
-      std::max<uint64_t>(disk_bytes / kFileSizeDiskDivisor, kMinimumMemtableBytes);
-  options.write_buffer_size = std::min<uint64_t>(options.write_buffer_size, byte_limit);
-  options.blob_file_size = std::min(options.blob_file_size, byte_limit);
+  return std::max<uint64_t>(disk_bytes / kFileSizeDiskDivisor, kMinimumMemtableBytes);
 }
 
 rocksdb::ReadOptions make_read_options(ReadMode mode) {
@@ -315,9 +312,10 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
   const CacheSizes sizes = CacheSizes::divide_cache(cache_bytes);
   const rocksdb::BlockBasedTableOptions table = make_table_options(sizes, table_bytes);
   rocksdb::DB* database = nullptr;
-  rocksdb::Options options = make_database_options(sizes, table_bytes, table);
   RETURN_IF_ERROR(create_private_directory(directory));
-  limit_file_sizes_to_disk(options, directory);
+  const uint64_t file_size_limit = compute_file_size_limit(directory);
+  rocksdb::Options options = make_database_options(sizes, std::min<uint64_t>(table_bytes, file_size_limit), table);
+  options.blob_file_size = std::min(options.blob_file_size, file_size_limit);
   const auto listener = std::make_shared<FullDiskListener>();
   options.listeners.push_back(listener);
   const auto is_open = std::make_shared<std::atomic<bool>>(false);

@@ -355,6 +355,31 @@ TEST(RocksDbStoreTest, RetriedFlushSucceedsAfterADiskHasInodesAgain) {
   EXPECT_TRUE(wait_until([&] { return store->flush_to_disk().has_value(); }));
 }
 
+TEST(RocksDbStoreTest, ErasedRowsAreFreedIfTheOthersExceedTheAvailableSpace) {
+  constexpr size_t kRowCount = 50'000;
+  constexpr size_t kRowBytes = 2048;
+  const TemporaryDirectory directory;
+  const std::filesystem::path& path = directory.get_path();
+  ASSERT_EQ(mount("tmpfs", path.c_str(), "tmpfs", 0, "size=128M"), 0) << "the test needs root";
+  const absl::Cleanup unmount = [&] { umount2(path.c_str(), MNT_DETACH); };
+  const auto store = open_rocksdb_store(path / "store").value();
+  Random random(1);
+  std::string values(4 * kRowBytes, '\0');
+  for (char& byte : values) byte = static_cast<char>(random.generate_below(256));
+  for (size_t index = 0; index < kRowCount; ++index) {
+    const auto batch = store->create_batch();
+    batch->put_value(fmt::format("{:08}", index), values.substr(index % 4 * kRowBytes, kRowBytes));
+    ASSERT_TRUE(is_ok(batch->commit_writes()));
+  }
+  ASSERT_TRUE(is_ok(store->flush_to_disk()));
+  const uint64_t expected_bytes = std::filesystem::space(path).available + kRowCount * kRowBytes / 5;
+  const auto batch = store->create_batch();
+  for (size_t index = 0; index < kRowCount; index += 4) batch->erase_row(fmt::format("{:08}", index));
+  ASSERT_TRUE(is_ok(batch->commit_writes()));
+  ASSERT_TRUE(is_ok(store->flush_to_disk()));
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::space(path).available > expected_bytes; }));
+}
+
 INSTANTIATE_TEST_SUITE_P(BothStores, KeyValueStoreTest,
                          testing::Values(StoreKind::kSimulated, StoreKind::kRocksDb));
 
