@@ -14,7 +14,7 @@ void reclaim_inode(storage::View& view, InodeId inode, InodeRow row, const Optio
 
 void reclaim_blocks(storage::View& view, InodeId inode, InodeRow row, const Options& options,
                     EditOutcome& outcome) {
-  if (row.block_count == 0 || row.has_pending_erasure) return;
+  if ((row.block_count == 0 && row.tail.data.empty()) || row.has_pending_erasure) return;
   // Only a pending erasure makes it fail.
   static_cast<void>(ContentEditor(view, inode, row, options, outcome).set_size(row.inline_size));
   row.is_partly_reclaimed = true;

@@ -148,13 +148,13 @@ class FullClusterSnapshotTest : public FullDiskTest {
                           [&](const storage::Row& /*row*/) { return ++row_count > 0; }))));
     return row_count;
   }
-  size_t count_inline_bytes() {
+  size_t count_value_bytes(metadata::Key prefix) {
     size_t byte_count = 0;
     const auto add_row = [&](const storage::Row& row) {
       byte_count += row.value.size();
       return true;
     };
-    EXPECT_TRUE(is_ok(simulator_.run_task(admin::visit_rows(get_connection(), kRootShard, contents_, 5s, add_row))));
+    EXPECT_TRUE(is_ok(simulator_.run_task(admin::visit_rows(get_connection(), kRootShard, prefix, 5s, add_row))));
     return byte_count;
   }
   void delete_snapshot() {
@@ -186,6 +186,20 @@ class FullClusterSnapshotTest : public FullDiskTest {
     simulator_.run_for(5s);
     ASSERT_GT(count_chunk_bytes(), 0);
   }
+  // The snapshot "after" has the tail.
+  void append_tail_and_create_snapshot() {
+    for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
+    std::string& content = published_files_.at("/frame");
+    content.resize(kChunkedFileSize);
+    ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = content.size()}))));
+    const std::string tail(kTailSize, 'x');
+    ASSERT_TRUE(is_ok(run_client(session_->call(WriteRequest{.inode = inode_, .data = Bytes(tail)}))));
+    content += tail;
+    ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(get_connection(), "after"))));
+    leave_little_space({0, 1, 2});
+    simulator_.run_for(5s);
+    ASSERT_GT(count_value_bytes(inodes_), kTailSize);
+  }
   void expect_truncation_frees_chunks() {
     ASSERT_NO_FATAL_FAILURE(fill_cluster_with_file());
     std::string& content = published_files_.at("/frame");
@@ -204,6 +218,8 @@ class FullClusterSnapshotTest : public FullDiskTest {
     simulator_.run_for(1min);
   }
 
+  static constexpr size_t kTailSize = 2000;
+  const metadata::Key inodes_{metadata::Table::kInode};
   const metadata::Key contents_{metadata::Table::kInlineData};
   const metadata::Key copied_contents_{metadata::Table::kHistory, metadata::Table::kInlineData};
   InodeId inode_;
@@ -234,6 +250,22 @@ TEST_F(FullClusterSnapshotTest, RemovalFreesTheChunksThatNoSnapshotHas) {
   ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
   simulator_.run_for(1min);
   EXPECT_EQ(count_rows(contents_), 0);
+}
+
+TEST_F(FullClusterSnapshotTest, RemovalKeepsOnlyTheSnapshotsCopyOfATail) {
+  ASSERT_NO_FATAL_FAILURE(append_tail_and_create_snapshot());
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
+  simulator_.run_for(1min);
+  EXPECT_LT(count_value_bytes(inodes_), kTailSize);
+  published_files_ = {{"/.snapshot/after/frame", published_files_.at("/frame")}};
+  expect_intact_files();
+}
+
+TEST_F(FullClusterSnapshotTest, KnownIssueModeChangeCopiesNoTail) {
+  ASSERT_NO_FATAL_FAILURE(append_tail_and_create_snapshot());
+  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .mode = 0400}))));
+  const size_t copied_bytes = count_value_bytes({metadata::Table::kHistory, metadata::Table::kInode});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(copied_bytes, kTailSize), "copied_bytes");
 }
 
 class FullClusterUpgradeTest : public FullClusterSnapshotTest {
@@ -317,11 +349,11 @@ TEST_F(FullClusterSnapshotTest, TruncationWithoutASnapshotRewritesNoInlineData) 
   ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 900}))));
   published_files_.at("/frame").resize(900);
   simulator_.run_for(1min);
-  EXPECT_EQ(count_inline_bytes(), 1000);
+  EXPECT_EQ(count_value_bytes(contents_), 1000);
   EXPECT_TRUE(is_ok(run_client(read_published_files())));
   for (const uint64_t size : {100, 0}) {
     ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = size}))));
-    EXPECT_EQ(count_inline_bytes(), size);
+    EXPECT_EQ(count_value_bytes(contents_), size);
   }
 }
 
@@ -329,7 +361,7 @@ TEST_F(FullClusterUpgradeTest, TruncationWithoutASnapshotRewritesNoInlineData) {
   delete_snapshot();
   EXPECT_TRUE(has_error(run_client(session_->set_attributes({.inode = inode_, .size = 900})), ErrorCode::kNoSpace));
   ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 0}))));
-  EXPECT_EQ(count_inline_bytes(), 0);
+  EXPECT_EQ(count_value_bytes(contents_), 0);
 }
 
 TEST_F(FullClusterSnapshotTest, HoleWithoutASnapshotFreesChunksAndRewritesNoInlineData) {
@@ -341,7 +373,7 @@ TEST_F(FullClusterSnapshotTest, HoleWithoutASnapshotFreesChunksAndRewritesNoInli
   content.resize(900);
   content.resize(1000 + kChunkedFileSize);
   simulator_.run_for(1min);
-  EXPECT_EQ(count_inline_bytes(), 1000);
+  EXPECT_EQ(count_value_bytes(contents_), 1000);
   EXPECT_EQ(count_chunk_bytes(), 0);
   expect_intact_files();
 }
@@ -349,7 +381,7 @@ TEST_F(FullClusterSnapshotTest, HoleWithoutASnapshotFreesChunksAndRewritesNoInli
 TEST_F(FullClusterSnapshotTest, KnownIssueTruncationToNonzeroSizeFreesInlineData) {
   ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 300}))));
   delete_snapshot();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_inline_bytes(), 300), "count_inline_bytes");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_value_bytes(contents_), 300), "count_value_bytes");
 
   ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
   simulator_.run_for(1min);
