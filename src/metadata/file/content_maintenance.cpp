@@ -5,7 +5,6 @@
 #include "metadata/leader_context.h"
 #include "metadata/space_admission.h"
 #include "runtime/test_hooks.h"
-#include "runtime/wait_for_all.h"
 
 namespace reelfs::metadata::file {
 namespace {
@@ -109,12 +108,12 @@ Task<Status> ContentMaintenance::trim_inline_rows() {
       continue;
     }
     cursor = storage::get_successor_key(rows.back().key);
-    std::vector<Task<Result<bool>>> trims;
-    trims.reserve(rows.size());
-    for (const storage::Row& row : rows)
-      trims.push_back(trim_inline_row(InodeId(Key::parse_integer(row.key, 0))));
-    for (const Result<bool>& is_trimmed : co_await wait_for_all(std::move(trims)))
+    // Concurrent trims would all pass the space check before any of them has used space.
+    for (const storage::Row& row : rows) {
+      const Result<bool> is_trimmed =
+          co_await trim_inline_row(InodeId(Key::parse_integer(row.key, 0)));
       has_truncated_rows_ |= !is_trimmed.value_or(false);
+    }
     // A step on cached rows does not return to the event loop.
     co_await sleep_for(Duration());
   }
@@ -124,9 +123,8 @@ Task<Result<bool>> ContentMaintenance::trim_inline_row(InodeId inode) {
   const auto trim_row = [&](storage::View& view) -> Result<bool> {
     Result<InodeRow> row = load_inode(view, inode);
     if (!row || !row->has_truncated_inline_row) return true;
-    // The remaining bytes are written again before the old row is freed.
-    if (row->inline_size > 0 && !check_available_space(leader_)) return false;
-    if (!check_space_for_history(leader_, view, make_inline_key(inode))) return false;
+    if (!check_space_for_rewrite(leader_, view, make_inline_key(inode), row->inline_size))
+      return false;
     EditOutcome outcome;
     ContentEditor(view, inode, *row, leader_.get_options().files, outcome).trim_inline_row();
     view.put_row(make_inode_key(inode), *row);

@@ -344,6 +344,26 @@ TEST_F(FullClusterSnapshotTest, TruncatedInlineRowIsRewrittenOnlyWithAvailableSp
   expect_intact_files();
 }
 
+// Concurrent rewrites would all pass the space check before any of them has used space.
+TEST_F(FullClusterSnapshotTest, TruncatedInlineRowsAreRewrittenSequentially) {
+  constexpr size_t kFileCount = 60;
+  for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
+  std::vector<InodeId> inodes(kFileCount);
+  for (size_t index = 0; index < kFileCount; ++index)
+    inodes[index] = run_client(publish_file(fmt::format("/frame-{}", index), 1000)).value();
+  leave_little_space({0, 1, 2});
+  simulator_.run_for(5s);
+  for (const InodeId inode : inodes)
+    ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode, .size = 900}))));
+  for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
+  const Duration deadline = simulator_.get_time() + 1min;
+  for (size_t row_count = kFileCount; row_count > 0; simulator_.run_for(2ms)) {
+    const size_t previous_count = std::exchange(row_count, count_rows(metadata::Key(metadata::Table::kTruncatedInlineRow)));
+    ASSERT_LT(previous_count - row_count, kFileCount / 2);
+    ASSERT_LT(simulator_.get_time(), deadline);
+  }
+}
+
 TEST_F(FullClusterSnapshotTest, TruncationWithoutASnapshotRewritesNoInlineData) {
   delete_snapshot();
   ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 900}))));
