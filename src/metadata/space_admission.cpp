@@ -43,7 +43,9 @@ Status check_space_for_history(const LeaderContext& leader, storage::View& view,
 
 Status check_space_for_rewrite(const LeaderContext& leader, storage::View& view, const Key& key,
                                uint64_t remaining_bytes) {
-  return remaining_bytes > kMaximumUncheckedRewriteBytes ? check_available_space(leader) : check_space_for_history(leader, view, key);
+  return remaining_bytes > kMaximumUncheckedRewriteBytes
+             ? check_available_space(leader)
+             : check_space_for_history(leader, view, key);
 }
 
 bool may_free_chunks(const LeaderContext& leader, storage::View& view, InodeId inode) {

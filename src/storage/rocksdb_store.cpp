@@ -314,7 +314,8 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
   rocksdb::DB* database = nullptr;
   RETURN_IF_ERROR(create_private_directory(directory));
   const uint64_t file_size_limit = compute_file_size_limit(directory);
-  rocksdb::Options options = make_database_options(sizes, std::min<uint64_t>(table_bytes, file_size_limit), table);
+  rocksdb::Options options =
+      make_database_options(sizes, std::min<uint64_t>(table_bytes, file_size_limit), table);
   options.blob_file_size = std::min(options.blob_file_size, file_size_limit);
   const auto listener = std::make_shared<FullDiskListener>();
   options.listeners.push_back(listener);

@@ -126,9 +126,11 @@ Task<Result<Attributes>> allocate_range(ShardLeader& leader, AllocateRequest req
             check_data_access(request.credentials, request.token, row.permissions, kAccessWrite));
         if (request.zeroes_range) {
           if (range.end < row.inline_size) {
-            RETURN_IF_ERROR(check_space_for_rewrite(leader, view, make_inline_key(request.inode), row.inline_size));
+            RETURN_IF_ERROR(check_space_for_rewrite(leader, view, make_inline_key(request.inode),
+                                                    row.inline_size));
           } else if (range.begin < row.inline_size) {
-            RETURN_IF_ERROR(prepare_inline_truncation(leader, view, request.inode, static_cast<uint32_t>(range.begin), editor));
+            RETURN_IF_ERROR(prepare_inline_truncation(leader, view, request.inode,
+                                                      static_cast<uint32_t>(range.begin), editor));
           }
           RETURN_IF_ERROR(editor.erase_range(range));
         } else {

@@ -154,7 +154,8 @@ class FullClusterSnapshotTest : public FullDiskTest {
       byte_count += row.value.size();
       return true;
     };
-    EXPECT_TRUE(is_ok(simulator_.run_task(admin::visit_rows(get_connection(), kRootShard, prefix, 5s, add_row))));
+    EXPECT_TRUE(is_ok(
+        simulator_.run_task(admin::visit_rows(get_connection(), kRootShard, prefix, 5s, add_row))));
     return byte_count;
   }
   void delete_snapshot() {
@@ -162,7 +163,11 @@ class FullClusterSnapshotTest : public FullDiskTest {
     simulator_.run_for(1min);
   }
   Result<Attributes> punch_hole(uint64_t offset, uint64_t length) {
-    return run_client(session_->call(AllocateRequest{.inode = inode_, .offset = offset, .length = length, .keeps_size = true, .zeroes_range = true}));
+    return run_client(session_->call(AllocateRequest{.inode = inode_,
+                                                     .offset = offset,
+                                                     .length = length,
+                                                     .keeps_size = true,
+                                                     .zeroes_range = true}));
   }
   uint64_t count_chunk_bytes() {
     uint64_t byte_count = 0;
@@ -191,9 +196,11 @@ class FullClusterSnapshotTest : public FullDiskTest {
     for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
     std::string& content = published_files_.at("/frame");
     content.resize(kChunkedFileSize);
-    ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = content.size()}))));
+    ASSERT_TRUE(
+        is_ok(run_client(session_->set_attributes({.inode = inode_, .size = content.size()}))));
     const std::string tail(kTailSize, 'x');
-    ASSERT_TRUE(is_ok(run_client(session_->call(WriteRequest{.inode = inode_, .data = Bytes(tail)}))));
+    ASSERT_TRUE(
+        is_ok(run_client(session_->call(WriteRequest{.inode = inode_, .data = Bytes(tail)}))));
     content += tail;
     ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(get_connection(), "after"))));
     leave_little_space({0, 1, 2});
@@ -264,7 +271,8 @@ TEST_F(FullClusterSnapshotTest, RemovalKeepsOnlyTheSnapshotsCopyOfATail) {
 TEST_F(FullClusterSnapshotTest, KnownIssueModeChangeCopiesNoTail) {
   ASSERT_NO_FATAL_FAILURE(append_tail_and_create_snapshot());
   ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .mode = 0400}))));
-  const size_t copied_bytes = count_value_bytes({metadata::Table::kHistory, metadata::Table::kInode});
+  const size_t copied_bytes =
+      count_value_bytes({metadata::Table::kHistory, metadata::Table::kInode});
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(copied_bytes, kTailSize), "copied_bytes");
 }
 
@@ -358,7 +366,8 @@ TEST_F(FullClusterSnapshotTest, TruncatedInlineRowsAreRewrittenSequentially) {
   for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
   const Duration deadline = simulator_.get_time() + 1min;
   for (size_t row_count = kFileCount; row_count > 0; simulator_.run_for(2ms)) {
-    const size_t previous_count = std::exchange(row_count, count_rows(metadata::Key(metadata::Table::kTruncatedInlineRow)));
+    const size_t previous_count =
+        std::exchange(row_count, count_rows(metadata::Key(metadata::Table::kTruncatedInlineRow)));
     ASSERT_LT(previous_count - row_count, kFileCount / 2);
     ASSERT_LT(simulator_.get_time(), deadline);
   }
@@ -379,7 +388,8 @@ TEST_F(FullClusterSnapshotTest, TruncationWithoutASnapshotRewritesNoInlineData) 
 
 TEST_F(FullClusterUpgradeTest, TruncationWithoutASnapshotRewritesNoInlineData) {
   delete_snapshot();
-  EXPECT_TRUE(has_error(run_client(session_->set_attributes({.inode = inode_, .size = 900})), ErrorCode::kNoSpace));
+  EXPECT_TRUE(has_error(run_client(session_->set_attributes({.inode = inode_, .size = 900})),
+                        ErrorCode::kNoSpace));
   ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 0}))));
   EXPECT_EQ(count_value_bytes(contents_), 0);
 }
@@ -428,7 +438,8 @@ TEST_F(FullDiskTest, RemovalOfAnExtendedAttributeRewritesNoLargeValue) {
   start_cluster(make_options(3));
   const InodeId inode = run_client(publish_file("/frame", 1)).value();
   const auto change_attribute = [&](std::string name, ExtendedAttributeMode mode, size_t size = 0) {
-    return run_client(session_->call(SetExtendedAttributeRequest{.inode = inode, .name = std::move(name), .value = std::string(size, 'x'), .mode = mode}));
+    return run_client(session_->call(SetExtendedAttributeRequest{
+        .inode = inode, .name = std::move(name), .value = std::string(size, 'x'), .mode = mode}));
   };
   ASSERT_TRUE(is_ok(change_attribute("user.small", kSet, 10)));
   ASSERT_TRUE(is_ok(change_attribute("user.large", kSet, 5000)));
@@ -492,7 +503,8 @@ TEST_F(FullDiskTest, KnownIssueTwoNodesMayFailAfterAFullVoterWasDropped) {
   fill_disks_for({0}, 20s);
   for (const uint32_t node : {1, 2}) cluster_->get_host(NodeId(node)).kill_process();
   get_disk(0).set_capacity(kLargeCapacity);
-  const auto removal = start_on_loop(client_->process.get_main_loop(), session_->remove_entry({}, {kRootInode, "frame"}));
+  const auto removal = start_on_loop(client_->process.get_main_loop(),
+                                     session_->remove_entry({}, {kRootInode, "frame"}));
   simulator_.run_for(30s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(removal.is_ready()), "is_ready");
   cluster_->start_node(NodeId(1));

@@ -372,9 +372,11 @@ TEST(RocksDbStoreTest, ErasedRowsAreFreedIfTheOthersExceedTheAvailableSpace) {
     ASSERT_TRUE(is_ok(batch->commit_writes()));
   }
   ASSERT_TRUE(is_ok(store->flush_to_disk()));
-  const uint64_t expected_bytes = std::filesystem::space(path).available + kRowCount * kRowBytes / 5;
+  const uint64_t expected_bytes =
+      std::filesystem::space(path).available + kRowCount * kRowBytes / 5;
   const auto batch = store->create_batch();
-  for (size_t index = 0; index < kRowCount; index += 4) batch->erase_row(fmt::format("{:08}", index));
+  for (size_t index = 0; index < kRowCount; index += 4)
+    batch->erase_row(fmt::format("{:08}", index));
   ASSERT_TRUE(is_ok(batch->commit_writes()));
   ASSERT_TRUE(is_ok(store->flush_to_disk()));
   EXPECT_TRUE(wait_until([&] { return std::filesystem::space(path).available > expected_bytes; }));
