@@ -36,5 +36,6 @@ that ignored the old voters was found only after 44 s of seeds, so a scripted te
 unless one of their old voters has failed. `RackMayFailAtEveryStepOfTwoOverlappingMoves` failed without that. The first move waits for the second copy.
 
 **Remaining.** The old steps apply until the upgrade is finished, because an older node cannot read a transition (`KnownIssueNodeMayFailDuringItsRebuildBeforeFeatureVersionThree`).
-Two cases need a second failure. A shard that drops a voter with a full disk has four. A voter that fails during two overlapping moves is replaced by the first learner that is current, whatever its rack
+Two cases need a second failure. A shard that drops a voter with a full disk has four (`FullDiskTest.KnownIssueTwoNodesMayFailAfterAFullVoterWasDropped`; the shard serves if that disk is only low on space, and its voter stays).
+A voter that fails during two overlapping moves is replaced by the first learner that is current, whatever its rack
 (`KnownIssueRackMayFailAfterAVoterRestartedDuringOverlappingMoves`).

@@ -7,7 +7,7 @@ The independent tests of redundancy, stress and the operator's tools listed thes
 | The encoder scans only if the number of unsafe groups grows | Still so. One group must recover in the same map in which another becomes unsafe. `status` names that group's spread. |
 | `fsck` omits the chunks of open, unlinked files | Still so, because they may be collected during the check. |
 | A `fallocate` larger than the available space waits while the controller is down | Still so. It gets no wrong answer. |
-| One random seed got `ENOSPC` with two silent nodes and a full one | Open, and not traced. A new controller leader counts no space for nodes that have never reported to it. |
+| One random seed got `ENOSPC` with two silent nodes and a full one | [Open](bug-new-enospc-beside-silent-nodes.md). |
 
 Not examined: background steps above 12 MiB, unlimited extents from hole punches, the memory of row scans, and a cluster that once stayed at 100% after a disk's replacement.
 

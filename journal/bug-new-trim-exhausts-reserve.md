@@ -1,12 +1,16 @@
-# Trimming truncated inline rows exhausts the reserve (open)
+# Trimming truncated inline rows exhausted the reserve
 
 **Found by** the independent retest of ef850b8, which caused it.
 
-**Symptom.** In a full cluster with a snapshot, files of 60 KiB were truncated to 50 KiB. After the snapshot's deletion every disk had 0 bytes, and reads and removals hung, also after a restart.
-That happened in 2 of 2 runs with `log_reserve_mib = 64`.
+**Symptom.** In a full cluster with a snapshot, files of 60 KiB were truncated to 50 KiB. After the snapshot's deletion, or after each disk had grown by 60 MiB,
+the disks had 0 bytes, and reads and removals hung, also after a restart.
 
-**Cause** (from reading). `trim_inline_row` rewrites every such row without a check of the space for the new row.
+**Cause.** `trim_inline_row` rewrote every such row without a check of the space for the new row. Only a later compaction frees the old one.
 
-**Fix.** None was tried.
+**Fix.** A trim that keeps more than 256 bytes needs available space, like a write. That alone was not enough: each shard started 64 trims at once, which all passed the check.
+When an eighth of the files were removed from disks of 400 MiB, their margin fell from 78 to 7 MiB. A shard now trims one row at a time.
 
-**Test.** `tests/known_bugs/storage/trim_exhausts_reserve.py` expects the failure.
+**Tests.** `FullClusterSnapshotTest.TruncatedInlineRowIsRewrittenOnlyWithAvailableSpace` and `TruncatedInlineRowsAreRewrittenSequentially` failed without the fix.
+They replace `tests/known_bugs/storage/trim_exhausts_reserve.py`, which bc4610e has.
+
+**Cost.** The truncated bytes stay allocated while the cluster is full (`KnownIssueTruncationToNonzeroSizeFreesInlineData`).
