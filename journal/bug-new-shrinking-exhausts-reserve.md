@@ -22,5 +22,5 @@ hides the bytes, which are [trimmed later](bug-new-trim-exhausts-reserve.md). Ot
 | Inodes, with a tail or a link target, and directory entries | Their copies for a snapshot [can exhaust the reserve](bug-new-snapshot-copies-exhaust-reserve.md). Without a snapshot, see [compactions](bug-new-compaction-exceeds-reserve.md). |
 | Extent lists after a hole, locks, NFS opens, sessions, request records, directory splits | Only read. Their size follows the present load, or a few dozen bytes per call. |
 
-**Recovery.** Four hung clusters resumed without a restart when each disk grew by 200 MiB, and `fsck` was clean. With 16 and 64 MiB, none accepted writes in all directories within 45 s.
+**Recovery.** Five hung clusters resumed without a restart when each disk grew by 200 MiB, and `fsck` was clean. With 16 and 64 MiB, none accepted writes in all directories within 45 s.
 The runbook's 4 GiB is the margin of a large disk, and was not measured.

@@ -8,7 +8,7 @@ the disks had 0 bytes, and reads and removals hung, also after a restart.
 **Cause.** `trim_inline_row` rewrote every such row without a check of the space for the new row. Only a later compaction frees the old one.
 
 **Fix.** A trim that keeps more than 256 bytes needs available space, like a write. That alone was not enough: each shard started 64 trims at once, which all passed the check.
-When an eighth of the files were removed from disks of 400 MiB, their margin fell from 78 to 7 MiB. A shard now trims one row at a time.
+When an eighth of the files were removed from disks of 400 MiB, their margin fell from 78 to 7 MiB. A shard now trims one row at a time, and it fell to 64 MiB (one run each).
 
 **Tests.** `FullClusterSnapshotTest.TruncatedInlineRowIsRewrittenOnlyWithAvailableSpace` and `TruncatedInlineRowsAreRewrittenSequentially` failed without the fix.
 They replace `tests/known_bugs/storage/trim_exhausts_reserve.py`, which bc4610e has.
