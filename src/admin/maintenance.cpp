@@ -129,6 +129,19 @@ std::optional<NodeId> choose_survivor(const ClusterStatus& status, ShardId shard
   return std::nullopt;
 }
 
+// Includes the shards of earlier recoveries, and those whose lost nodes already run on empty disks.
+std::vector<ShardId> list_lost_shards(const ClusterStatus& status,
+                                      const std::vector<NodeId>& lost_nodes) {
+  std::vector<ShardId> shards;
+  for (const ShardHealth& shard : status.shards) {
+    if (!shard.leader && !choose_survivor(status, shard.shard) &&
+        (shard.awaited_nodes.empty() || awaits_only_lost_nodes(shard, lost_nodes) ||
+         std::ranges::count(status.map->lost_shards, shard.shard) > 0))
+      shards.push_back(shard.shard);
+  }
+  return shards;
+}
+
 }  // namespace
 
 Task<Result<NodeId>> add_node(ClusterConnection& connection, std::string address,
@@ -304,15 +317,17 @@ Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
   }
   const auto other_plans = std::ranges::partition(
       plans, [](const RecoveryPlan& plan) { return plan.shard == kControllerShard; });
-  if (!other_plans.empty())
-    other_plans.front().clears_client_caches = status.map->feature_version >= kFeatureVersion2;
+  if (other_plans.empty()) return plans;
+  other_plans.front().clears_client_caches = status.map->feature_version >= kFeatureVersion2;
+  if (status.map->feature_version >= kFeatureVersion3)
+    other_plans.front().lost_shards = list_lost_shards(status, lost_nodes);
   return plans;
 }
 
 Task<Status> recover_shard(ClusterConnection& connection, RecoveryPlan plan) {
   if (plan.clears_client_caches) {
-    const Status status =
-        co_await change_cluster_map(connection, controller::AnnounceRecoveryRequest());
+    const Status status = co_await change_cluster_map(
+        connection, controller::AnnounceRecoveryRequest{plan.lost_shards});
     if (!status)
       co_return make_error(status.error().code, "a recovery requires the controller: {}",
                            describe_error(status.error()));

@@ -49,6 +49,8 @@ struct RecoveryPlan {
   // Set in the first plan after the controller's. The survivor may not know which clients cache its
   // rows.
   bool clears_client_caches = false;
+  // Set in the same plan. See ClusterMap::lost_shards.
+  std::vector<ShardId> lost_shards;
 };
 
 // Fails if a shard that waits only for `lost_nodes` has no surviving replica.

@@ -107,12 +107,13 @@ Task<Result<MapVersion>> Leader::handle_request(ChangeSnapshotsRequest request) 
   return confirm_map_change(snapshots_.change_catalog(std::move(request)));
 }
 
-Task<Result<MapVersion>> Leader::handle_request(AnnounceRecoveryRequest /*request*/) {
+Task<Result<MapVersion>> Leader::handle_request(AnnounceRecoveryRequest request) {
   CO_RETURN_IF_ERROR(co_await wait_for_map());
   // An adopted map would replace this change, and those of the administrator's next commands.
   while (leadership_->is_active() && !has_map_of_epoch()) co_await map_changed_.wait();
-  co_return co_await confirm_map_change(change_map([](ClusterMap& map) {
+  co_return co_await confirm_map_change(change_map([&request](ClusterMap& map) {
     if (map.feature_version >= kFeatureVersion2) map.recovery_nonce = get_loop().generate_random();
+    if (map.feature_version >= kFeatureVersion3) map.lost_shards = request.lost_shards;
     return Status();
   }));
 }

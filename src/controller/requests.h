@@ -173,6 +173,9 @@ struct ChangeExportsRequest {
 struct AnnounceRecoveryRequest {
   static constexpr MethodId kMethod{564};
   using Response = MapVersion;
+
+  // Replaces ClusterMap::lost_shards. From feature version 3.
+  std::vector<ShardId> lost_shards;
 };
 
 }  // namespace reelfs::controller

@@ -46,7 +46,8 @@ inline Key make_record_key(const RequestId& id) {
 
 [[nodiscard]] RequestHistory load_request_history(LeaderContext& leader, storage::View& view,
                                                   const RequestId& id);
-// Fails with kUnavailable while `session` may be from before a forced recovery of this shard.
+// Fails with kUnavailable while `session` may be from before a forced recovery of this shard,
+// and with kSessionExpired if its home shard is lost.
 Status check_recovery_fence(LeaderContext& leader, SessionId session);
 [[nodiscard]] AdoptionNumber load_adoption_counter(storage::View& view);
 // Returns the record that `id` will have, without its reply.

@@ -126,6 +126,8 @@ struct ClusterMap {
   uint64_t export_change_count = 0;
   // For the proofs of resent mutations. Oldest first. From feature version 3.
   std::vector<FormerExport> former_exports;
+  // The shards that had no surviving replica in the last forced recovery. From feature version 3.
+  std::vector<ShardId> lost_shards;
 
   // Returns nullptr for an unknown shard.
   [[nodiscard]] const ShardInfo* find_shard(ShardId shard) const {

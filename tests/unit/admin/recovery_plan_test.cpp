@@ -15,6 +15,8 @@ class RecoveryPlanTest : public ClusterTest {
     start_cluster(options);
     initial_shards_ = collect_status().shards;
     survivor_ = initial_shards_.back().voters.front();
+  }
+  void recover_from_survivor() {
     std::vector<NodeId> lost_nodes;
     for (NodeId node; node.value < cluster_->get_node_count(); node = node.get_next()) {
       if (node == survivor_) continue;
@@ -38,13 +40,37 @@ class RecoveryPlanTest : public ClusterTest {
 };
 
 TEST_F(RecoveryPlanTest, ShardWithoutASurvivorDoesNotPreventTheRecoveryOfOthers) {
+  ASSERT_NO_FATAL_FAILURE(recover_from_survivor());
   const ClusterStatus status = collect_status();
   for (size_t index = 0; index < status.shards.size(); ++index)
     EXPECT_EQ(status.shards[index].leader.has_value(), has_survivor(initial_shards_[index]));
 }
 
+TEST_F(RecoveryPlanTest, SessionOfAHomeShardWithoutASurvivorExpiresAtItsNextWrite) {
+  survivor_ = initial_shards_.front().voters.front();
+  const auto replace_session = [this] {
+    session_ = &client_->process.adopt_object(
+        run_client(client::Session::create_session(client_->client)).value());
+  };
+  while (has_survivor(initial_shards_.at(get_home_shard(session_->get_id()).value)))
+    replace_session();
+  const WriteRequest request{
+      .inode = run_client(session_->create_entry({.entry = {kRootInode, "frame"}})).value().inode,
+      .offset = 0,
+      .data = Bytes(std::string("new"))};
+  simulator_.run_for(1s);
+  ASSERT_NO_FATAL_FAILURE(recover_from_survivor());
+  const auto reply = start_on_loop(client_->process.get_main_loop(), session_->call(request));
+  simulator_.run_for(10s);
+  ASSERT_TRUE(reply.is_ready());
+  EXPECT_TRUE(has_error(simulator_.run_task(reply.get_value()), ErrorCode::kSessionExpired));
+  replace_session();
+  EXPECT_TRUE(is_ok(run_client(session_->call(request))));
+}
+
 // The check is expected to fail, because nothing marks such a shard as lost.
 TEST_F(RecoveryPlanTest, KnownIssueCallToAShardWithoutASurvivorReturns) {
+  ASSERT_NO_FATAL_FAILURE(recover_from_survivor());
   const auto lost = std::ranges::find_if_not(
       initial_shards_, [this](const ShardHealth& shard) { return has_survivor(shard); });
   ASSERT_NE(lost, initial_shards_.end());
