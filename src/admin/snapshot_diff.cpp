@@ -83,8 +83,9 @@ class SnapshotComparison {
           GetAttributesRequest{assign_snapshot_tag(inode, later_.tag)});
       if (!has_error(attributes, ErrorCode::kStaleInode)) CO_RETURN_IF_ERROR(attributes);
       if (!attributes || attributes->link_count == 0) break;
-      if (attributes->type != FileType::kDirectory)
-        unfound_link_counts_[inode] = attributes->link_count;
+      // After a forced recovery, `parent` may lack the entry of a directory too.
+      unfound_link_counts_[inode] =
+          attributes->type == FileType::kDirectory ? 1 : attributes->link_count;
       inode = get_live_inode(attributes->parent);
     }
     co_return Status();
@@ -108,6 +109,7 @@ class SnapshotComparison {
   // `prefix` is empty or ends with a slash.
   Task<Status> compare_directory(InodeId directory, std::string prefix, bool is_new_path) {
     ++diff_.listed_directory_count;
+    unfound_link_counts_.erase(directory);
     Entries old_entries;
     if (!is_new_path) {
       CO_ASSIGN_OR_RETURN(

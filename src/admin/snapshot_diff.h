@@ -19,7 +19,7 @@ struct SnapshotDiff {
 };
 
 // Lists only the changed directories and their ancestors, unless a listed file has a link outside
-// those and the directory in which it was created. It then lists all.
+// those and the directory in which it was created, or a parent pointer is wrong. It then lists all.
 Task<Result<SnapshotDiff>> compare_snapshots(ClusterConnection& connection,
                                              std::string earlier_name, std::string later_name);
 

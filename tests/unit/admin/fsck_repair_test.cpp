@@ -1,6 +1,8 @@
 // Each kind of damage that a truncated or stale scan of release 0.2.0 can have left.
 #include <gmock/gmock.h>
 
+#include "admin/snapshot_diff.h"
+#include "admin/snapshots.h"
 #include "client/directory_reader.h"
 #include "metadata/damage.h"
 #include "metadata/file/content_rows.h"
@@ -221,6 +223,18 @@ TEST_F(FsckRepairTest, RemovesRevivedNamesOfDirectoriesAndOfDeletedFiles) {
 TEST_F(FsckRepairTest, CorrectsAParentPointer) {
   apply_effect(inner_, metadata::SetParent{inner_, shot_});
   expect_complete_repair();
+}
+
+TEST_F(FsckRepairTest, DiffOfASnapshotFromBeforeTheRepairFindsFilesBelowAWrongParentPointer) {
+  ClusterConnection& connection = cluster_->get_admin_connection();
+  ASSERT_TRUE(is_ok(simulator_.run_task(create_snapshot(connection, "monday"))));
+  apply_effect(inner_, metadata::SetParent{inner_, shot_});
+  ASSERT_TRUE(is_ok(run_client(session_->create_entry({.entry = {inner_, "new"}}))));
+  ASSERT_TRUE(is_ok(simulator_.run_task(create_snapshot(connection, "tuesday"))));
+  expect_complete_repair();
+  const auto diff = simulator_.run_task(compare_snapshots(connection, "monday", "tuesday"));
+  ASSERT_TRUE(is_ok(diff));
+  EXPECT_THAT(diff->changed_paths, ElementsAre("outer/inner", "outer/inner/new"));
 }
 
 TEST_F(FsckRepairTest, DoesNotMakeADirectoryItsOwnAncestor) {
