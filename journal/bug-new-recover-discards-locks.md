@@ -14,4 +14,4 @@ Ending only the sessions with open files on that shard was rejected: a recovered
 **Test.** `LostNodeTest.DiscardedLockFencesItsHolderAndDiscardedUnlockIsRepeated` failed without the fix. Both of the report's scripts pass.
 
 **Cost.** The recovery of one shard expires every session of the cluster. Waiting changes, and descriptors with locks or unwritten data, get `EIO`.
-A session whose home shard has no survivor cannot write to recovered shards.
+A session whose home shard has no survivor [could not write](bug-new-lost-home-shard-blocks-mount.md) to recovered shards.
