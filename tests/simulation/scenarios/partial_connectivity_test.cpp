@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "simulation/scenarios/handover_fixture.h"
 #include "support/cluster_test.h"
 
 namespace reelfs {
@@ -101,6 +103,27 @@ TEST_F(PartialConnectivityTest, NodeWithoutAReplicaRelaysBetweenTwoGroups) {
   network.partition_hosts({client}, {other_hosts[1], &cluster_->get_host(replicas.back())});
   const Future<Status> result = start_on_loop(client_->process.get_main_loop(), change_root_mode());
   EXPECT_TRUE(simulator_.run_task(wait_for_result(result)));
+}
+
+using PartlyConnectedGatewayTest = simulation::HandoverFixture;
+
+// The last check is expected to fail, because a client's reads are not relayed. An NFS client
+// cannot choose another gateway.
+TEST_F(PartlyConnectedGatewayTest, KnownIssueReadsAStripeOfUnreachableHolders) {
+  ASSERT_NO_FATAL_FAILURE(start_with_stripes(make_disk_options(7, 1, 60min), 1));
+  const InodeId inode = run_client(session_->lookup_entry({}, {kRootInode, "0"})).value().inode;
+  const auto call_node = [&](uint32_t node, auto request) {
+    return is_ok(
+        run_client(session_->call_node(cluster_->get_address(NodeId(node)), request, 10s)));
+  };
+  simulator_.get_network().partition_hosts(
+      {&get_host(6)}, {&get_host(2), &get_host(3), &get_host(4), &get_host(5)});
+  simulator_.run_for(10s);
+  const ReadRequest request{.inode = inode, .length = kChunkedFileSize};
+  ASSERT_TRUE(call_node(0, request));
+  ASSERT_TRUE(call_node(6, GetAttributesRequest{inode}));
+  const testing::AssertionResult read_result = call_node(6, request);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_result), "read_result");
 }
 
 }  // namespace
