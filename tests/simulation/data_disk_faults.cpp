@@ -123,6 +123,8 @@ void lose_two_data_disks(FaultContext& context) {
   const std::vector<ChosenDisk> disks = choose_data_disks(context, context.choose_nodes(2));
   if (disks.empty()) return;
   Simulator& simulator = context.cluster.get_simulator();
+  // An overlapping fault may have unmounted the disk, and its replacement must be formatted.
+  disks[0].disk->set_offline(false);
   const Result<server::DiskIdentity> identity = server::read_disk_identity(
       *disks[0].disk, context.cluster.get_node_options().cluster_id, disks[0].node);
   context.cluster.replace_data_disk(disks[0].node, disks[0].position);
