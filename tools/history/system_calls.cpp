@@ -128,12 +128,26 @@ struct NamespaceSystemCall {
   const InodeHandles& handles;
 };
 
+// Reads from offset 0 until the content includes `record`, or else to the end of the file.
+Result<Bytes> read_until_record(const FileDescriptor& file,
+                                std::optional<std::string_view> record) {
+  constexpr size_t kReadLength = size_t{128} << 10;
+  std::string content;
+  while (!record || content.find(*record) == std::string::npos) {
+    ASSIGN_OR_RETURN(const Bytes piece, read_range(file, content.size(), kReadLength));
+    if (piece.empty()) break;
+    content += piece.get_view();
+  }
+  return Bytes(std::move(content));
+}
+
 // The kernel computes the position after an append from its cached size, so the record is searched.
 Result<uint64_t> append_record(const std::string& path, const Bytes& data) {
   ASSIGN_OR_RETURN(const SharedDescriptor file, open_path(path, O_WRONLY | O_APPEND));
   RETURN_IF_ERROR(write_range(*file, 0, data));
   ASSIGN_OR_RETURN(const SharedDescriptor reader, open_path(path, O_RDONLY));
-  ASSIGN_OR_RETURN(const Bytes content, read_whole_file(*reader));
+  // A reader that is slower than the appends of other clients never reaches the end of the file.
+  ASSIGN_OR_RETURN(const Bytes content, read_until_record(*reader, data.get_view()));
   return content.get_view().rfind(data.get_view());
 }
 
@@ -196,13 +210,7 @@ Result<Bytes> read_range(const FileDescriptor& file, uint64_t offset, size_t len
 }
 
 Result<Bytes> read_whole_file(const FileDescriptor& file) {
-  constexpr size_t kReadLength = size_t{128} << 10;
-  std::string content;
-  while (true) {
-    ASSIGN_OR_RETURN(const Bytes piece, read_range(file, content.size(), kReadLength));
-    if (piece.empty()) return Bytes(std::move(content));
-    content += piece.get_view();
-  }
+  return read_until_record(file, std::nullopt);
 }
 
 Status write_range(const FileDescriptor& file, uint64_t offset, const Bytes& data) {
