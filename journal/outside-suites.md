@@ -63,3 +63,13 @@ Two longer runs filled their tmpfs of 4 GiB and ended with `ENOSPC`. In one of t
 before its error is reported. [A later run](bug-new-old-content-after-failed-write.md) reproduced both.
 
 fsx's option `-c` writes to `/proc/sys/vm/drop_caches`, which drops the caches of the whole machine.
+
+## Release 0.4.0
+
+At bc4610e, on a disk. Every `fsck` was clean. fsstress, Connectathon and fsx over NFS were not repeated.
+
+| Suite | Result |
+|---|---|
+| pjdfstest | 8,798 of 8,798 |
+| fsx, ten instances on three mounts for 5 minutes, with the defaults instead of `-c 5` | 519,427 operations; 66 kills; no mismatch |
+| pynfs cd47018, minor versions 1 and 2 | 172 of 184, and 186 of 198. COUR2 and the eleven DELEG tests fail as before. |

@@ -519,3 +519,18 @@ cluster 17% available, and below 20% the encoder [skips files that a snapshot ha
 
 Not checked: the two mount fixes after 7dcc705 on separate machines, Enterprise Linux kernels, `--replicas 5`, slow or full data disks, wrong clocks, the merge of a machine's nodes,
 `snapshot diff` and schedules.
+
+## Every fault on release 0.4.0
+
+At bc4610e, on one machine with a load average of up to 75. The three faults that lose data on purpose failed the check.
+
+| Faults | Calls | Violations |
+|---|---|---|
+| The default list, with two data disks | 207,434 | 0 |
+| Lost and corrupt fragments, and a reboot while encoding | 125,026 | 0 |
+| The five faults with two failures | 112,745 | 0 |
+| `fill_disks` | 50,946 | 0 |
+| `drain_node`, `restart_each_node`, `fill_one_disk`, `add_node` | 168,871 | 1, [a bug of the recorder](bug-new-recorder-follows-appends.md) |
+| `interrupt_voter_growth` from 0.2.0 | 89,459 | 1 NFS listing with a second name, while three nodes ran 0.2.0 |
+
+Release 0.2.0 documents such listings. Two more runs of that fault had one each, in their first 4 s and before the last node was upgraded.
