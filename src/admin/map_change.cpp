@@ -56,6 +56,20 @@ Task<Status> wait_for_map_distribution(ClusterConnection& connection, MapVersion
   co_return co_await connection.refresh_map();
 }
 
+Task<Status> confirm_map(ClusterConnection& connection) {
+  // The controller of every release answers this empty change with its confirmed version.
+  CO_ASSIGN_OR_RETURN(const MapVersion version,
+                      co_await connection.get_router().call_leader(
+                          kControllerShard, controller::ChangeExportsRequest(), kMapChangeTimeout));
+  if (connection.get_map().version >= version) co_return Status();
+  for (const NodeId node : co_await wait_for_updated_nodes(connection, version)) {
+    if (co_await connection.refresh_map(connection.get_map().nodes[node.value].address)) break;
+  }
+  if (connection.get_map().version >= version) co_return Status();
+  co_return make_error(ErrorCode::kUnavailable, "no node returns version {} of the cluster map",
+                       version);
+}
+
 Task<Status> wait_for_map_enforcement(ClusterConnection& connection, MapVersion version) {
   const std::set<NodeId> updated_nodes = co_await wait_for_updated_nodes(connection, version);
   CO_RETURN_IF_ERROR(co_await connection.refresh_map());

@@ -14,6 +14,10 @@ Task<Status> wait_for_map_distribution(ClusterConnection& connection, MapVersion
 // kUnavailable if a majority of some shard lacks `version`. See server::MapConfirmer.
 Task<Status> wait_for_map_enforcement(ClusterConnection& connection, MapVersion version);
 
+// Returns when `connection` has every change of the map that was acknowledged before this call.
+// Fails without a majority of the controller.
+Task<Status> confirm_map(ClusterConnection& connection);
+
 // Sends `request` to the controller, which runs it at most once, and not after a later command.
 template <typename Request>
 Task<Result<typename Request::Response>> send_command(ClusterConnection& connection,

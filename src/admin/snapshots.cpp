@@ -44,12 +44,8 @@ Task<Status> remove_snapshot_schedule(ClusterConnection& connection, std::string
 std::vector<std::string> list_overdue_snapshots(const SnapshotCatalog& catalog, WallTime now) {
   std::vector<std::string> names;
   for (const SnapshotSchedule& schedule : catalog.schedules) {
-    const auto is_served = [&](WallTime time) {
-      const std::string name = make_scheduled_name(schedule, time);
-      return catalog.find_snapshot(name) != nullptr ||
-             is_name_retired(catalog, schedule.name, name);
-    };
-    if (!is_served(now) && !is_served(now - kSnapshotRequestTimeout))
+    if (!is_interval_served(catalog, schedule, now) &&
+        !is_interval_served(catalog, schedule, now - kSnapshotRequestTimeout))
       names.push_back(make_scheduled_name(schedule, now));
   }
   return names;

@@ -170,7 +170,7 @@ Task<> Leader::run_planning() {
   tasks_.spawn_task(raise_feature_version());
   tasks_.spawn_task(revoke_outdated_nodes());
   tasks_.spawn_task(watch_for_recovered_map());
-  tasks_.spawn_task(snapshots_.run_schedules());
+  tasks_.spawn_task(run_schedules());
   for (uint64_t round = 0;; ++round) {
     co_await sleep_for(options_.report_interval);
     if (!has_awaited_node_reports()) continue;
@@ -186,6 +186,12 @@ Task<> Leader::run_planning() {
     if (!status) group_schedule_ = {};
     co_await direct_shard_leaders();
   }
+}
+
+Task<> Leader::run_schedules() {
+  // adopt_newer_map first retires the names that a forced recovery may have lost.
+  while (!has_map_of_epoch()) co_await map_changed_.wait();
+  co_await snapshots_.run_schedules();
 }
 
 // The map is absent until the first change, while every node has the initial map.
@@ -270,6 +276,7 @@ Task<> Leader::adopt_newer_map() {
   }
   static_cast<void>(co_await change_map([&](ClusterMap& map) {
     if (newer_map && newer_map->version > map.version) map = std::move(*newer_map);
+    if (map.version < get_first_epoch_version()) snapshots_.retire_current_intervals(map);
     map.version = std::max(map.version, get_first_epoch_version());
     return Status();
   }));

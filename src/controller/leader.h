@@ -99,6 +99,7 @@ class Leader {
   // Sets is_superseded_ if `map` is of a later epoch, and returns it.
   bool yield_to_recovered_map(const ClusterMap& map);
   Task<> watch_for_recovered_map();
+  Task<> run_schedules();
   // Returns nothing if `node` does not answer.
   Task<std::optional<FeatureVersion>> fetch_supported_version(NodeId node);
   // Revokes the removed nodes that run again, with a release below the map's feature version.

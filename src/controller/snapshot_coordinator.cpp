@@ -149,7 +149,6 @@ Task<Status> SnapshotCoordinator::repeat_attempts(CreateSnapshotRequest request,
     if (request.command == CommandId() && existing->epoch > request.known_epoch) co_return Status();
     co_return make_error(ErrorCode::kAlreadyExists, "a snapshot of that name exists");
   }
-  if (is_name_retired(get_map_().snapshot_catalog, schedule_name, request.name)) co_return Status();
   CO_RETURN_IF_ERROR(check_snapshot_count(get_map_().snapshot_catalog, schedule_name));
   // The changes that one attempt has delayed finish before the next.
   Backoff backoff(500ms, 2s);
@@ -232,6 +231,16 @@ Task<Status> SnapshotCoordinator::change_catalog(ChangeSnapshotsRequest request)
       CommandStage::kReceived);
 }
 
+void SnapshotCoordinator::retire_current_intervals(ClusterMap& map) const {
+  if (map.feature_version < kFeatureVersion3) return;
+  SnapshotCatalog& catalog = map.snapshot_catalog;
+  for (const SnapshotSchedule& schedule : catalog.schedules) {
+    retire_name(catalog, {.name = make_scheduled_name(schedule, get_time()),
+                          .epoch = catalog.last_epoch,
+                          .schedule_name = schedule.name});
+  }
+}
+
 Task<> SnapshotCoordinator::run_schedules() {
   if (get_map_().snapshot_catalog.has_pending_attempt) {
     const Semaphore::Permit permit = co_await creation_mutex_.acquire();
@@ -240,7 +249,9 @@ Task<> SnapshotCoordinator::run_schedules() {
   while (true) {
     co_await sleep_for(kSchedulePollInterval);
     for (const SnapshotSchedule& schedule : std::vector(get_map_().snapshot_catalog.schedules)) {
-      const std::string name = make_scheduled_name(schedule, get_time());
+      const WallTime time = get_time();
+      if (is_interval_served(get_map_().snapshot_catalog, schedule, time)) continue;
+      const std::string name = make_scheduled_name(schedule, time);
       // An existing snapshot of this name is a success.
       if (const Status status = co_await create_snapshot({name}, schedule.name); !status) {
         spdlog::warn("a scheduled snapshot failed: {}", describe_error(status.error()));

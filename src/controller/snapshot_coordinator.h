@@ -25,6 +25,8 @@ class SnapshotCoordinator {
 
   Task<Status> create_snapshot(CreateSnapshotRequest request, std::string schedule_name = {});
   Task<Status> change_catalog(ChangeSnapshotsRequest request);
+  // For the first map after a forced recovery, which can lack the snapshots of these intervals.
+  void retire_current_intervals(ClusterMap& map) const;
   // Runs for the whole term.
   Task<> run_schedules();
 

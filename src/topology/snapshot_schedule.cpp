@@ -12,11 +12,18 @@ std::string make_scheduled_name(const SnapshotSchedule& schedule, WallTime time)
                      fmt::gmtime(time_t{(offset - offset % schedule.interval) / 1s}));
 }
 
-bool is_name_retired(const SnapshotCatalog& catalog, const std::string& schedule_name,
-                     const std::string& name) {
-  return std::ranges::any_of(catalog.retired_snapshots, [&](const SnapshotInfo& retired) {
-    return retired.schedule_name == schedule_name && retired.name == name;
-  });
+bool is_interval_served(const SnapshotCatalog& catalog, const SnapshotSchedule& schedule,
+                        WallTime time) {
+  const std::string name = make_scheduled_name(schedule, time);
+  const std::string next_name = make_scheduled_name(schedule, time + schedule.interval);
+  // The names of one schedule are ordered like their times.
+  const auto is_in_interval = [&](const SnapshotInfo& snapshot) {
+    return snapshot.schedule_name == schedule.name && snapshot.name >= name &&
+           snapshot.name < next_name;
+  };
+  return catalog.find_snapshot(name) != nullptr ||
+         std::ranges::any_of(catalog.snapshots, is_in_interval) ||
+         std::ranges::any_of(catalog.retired_snapshots, is_in_interval);
 }
 
 }  // namespace reelfs

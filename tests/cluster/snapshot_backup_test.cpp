@@ -31,6 +31,21 @@ TEST_F(SnapshotBackupTest, DiffBringsACopyUpToDate) {
   )sh"));
 }
 
+TEST_F(SnapshotBackupTest, MinorityDoesNotListAnOldMap) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(kill_nodes({0}));
+  ASSERT_TRUE(run_script("reelfs snapshot create --config cluster/client.toml --name monday"));
+  ASSERT_TRUE(kill_nodes({1, 2}));
+  ASSERT_TRUE(start_node(0));
+  EXPECT_TRUE(run_script(R"sh(
+    for subject in snapshot export; do
+      (reelfs $subject list --config cluster/client.toml >$subject.output || touch $subject.failed) &
+    done
+    wait
+    test -e snapshot.failed -a -e export.failed -a ! -s snapshot.output -a ! -s export.output
+  )sh"));
+}
+
 TEST_F(SnapshotBackupTest, RestoreIncludesRealEntriesWithTheReservedName) {
   ASSERT_TRUE(start_cluster(3));
   ASSERT_TRUE(mount_through_node(0, "studio"));

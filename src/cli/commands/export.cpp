@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "admin/exports.h"
+#include "admin/map_change.h"
 #include "cli/admin_client.h"
 #include "cli/commands/commands.h"
 
@@ -70,6 +71,7 @@ CLI::App& add_export_action(CLI::App& parent, const std::string& name,
   }
   set_command_action(command, [arguments, action]() -> Status {
     ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments->config_path));
+    RETURN_IF_ERROR(client->run_task(admin::confirm_map(client->get_connection())));
     if (action != nullptr) RETURN_IF_ERROR(action(*client, *arguments));
     print_exports(client->get_connection().get_map());
     // With Linux's default options, a moved directory stays visible at its old path.

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "admin/display_text.h"
+#include "admin/map_change.h"
 #include "admin/snapshot_completeness.h"
 #include "admin/snapshot_diff.h"
 #include "admin/snapshot_history.h"
@@ -78,6 +79,7 @@ CLI::App& add_snapshot_action(CLI::App& parent, const std::string& name,
     command.add_option("--name", arguments->name, "Its name")->required();
   set_command_action(command, [arguments, action]() -> Status {
     ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments->config_path));
+    RETURN_IF_ERROR(client->run_task(admin::confirm_map(client->get_connection())));
     return client->run_task(action(client->get_connection(), *arguments));
   });
   return command;

@@ -149,5 +149,55 @@ TEST_F(LateCommandTest, ResumedScheduleDoesNotRestoreADeletedSnapshot) {
   }
 }
 
+TEST_F(LateCommandTest, LengthenedScheduleDoesNotRestoreAnExpiredSnapshot) {
+  const auto list_snapshots = [&] {
+    return cluster_.collect_status().value().map->snapshot_catalog.snapshots;
+  };
+  run_command(admin::set_snapshot_schedule(get_connection(), {"auto", 1min, 1}));
+  simulator_.run_for(10s);
+  for (const auto& suffixes : {std::pair("0Z", "5Z"), std::pair("3Z", "8Z")}) {
+    for (std::string name; !name.ends_with(suffixes.first) && !name.ends_with(suffixes.second);
+         name = list_snapshots().back().name)
+      simulator_.run_for(10s);
+  }
+  const std::string last_name = list_snapshots().back().name;
+  run_command(admin::set_snapshot_schedule(get_connection(), {"auto", 5min, 1}));
+  simulator_.run_for(20s);
+  EXPECT_EQ(list_snapshots().back().name, last_name);
+  simulator_.run_for(2min);
+  EXPECT_GT(list_snapshots().back().name, last_name);
+}
+
+class RecoveredScheduleTest : public FileSystemTest {
+ protected:
+  RecoveredScheduleTest() : FileSystemTest(3) {}
+};
+
+TEST_F(RecoveredScheduleTest, ScheduleDoesNotRestoreALostSnapshot) {
+  const auto get_last_name = [&] {
+    return cluster_.collect_status().value().map->snapshot_catalog.snapshots.back().name;
+  };
+  ASSERT_TRUE(is_ok(cluster_.wait_until_healthy()));
+  admin::ClusterConnection& connection = cluster_.get_admin_connection();
+  ASSERT_TRUE(is_ok(simulator_.run_task(set_snapshot_schedule(connection, {"auto", 3min, 5}))));
+  simulator_.run_for(10s);
+  const std::string surviving_name = get_last_name();
+  cluster_.get_host(NodeId(0)).kill_process();
+  while (get_last_name() == surviving_name) simulator_.run_for(5s);
+  const std::string lost_name = get_last_name();
+  const std::vector lost_nodes{NodeId(1), NodeId(2)};
+  for (const NodeId node : lost_nodes) cluster_.get_host(node).cut_power();
+  cluster_.start_node(NodeId(0));
+  simulator_.run_for(5s);
+  const auto plans = plan_recovery(cluster_.collect_status().value(), lost_nodes).value();
+  for (const admin::RecoveryPlan& plan : plans)
+    ASSERT_TRUE(is_ok(simulator_.run_task(recover_shard(connection, plan))));
+
+  simulator_.run_for(3min);
+  const SnapshotCatalog catalog = cluster_.collect_status().value().map->snapshot_catalog;
+  EXPECT_EQ(catalog.find_snapshot(lost_name), nullptr);
+  EXPECT_GT(catalog.snapshots.back().name, lost_name);
+}
+
 }  // namespace
 }  // namespace reelfs::simulation
