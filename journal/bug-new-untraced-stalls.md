@@ -1,4 +1,6 @@
 # A lock call took 15 s, and calls stalled for 11 s (open)
 
-- **Found by:** seeds 7300446 and 395 of the simulation, in builds that were not kept. A seed replays only with its binary, and both pass at bc4610e.
-- **Cause:** unknown, so there is no test. A [summary of a full cluster](bug-new-no-capacity-in-unequal-racks.md) also lasted 15 s, but nothing shows that either seed had one.
+- **Found by:** seeds 7300446 and 395 of the simulation, in builds that were not kept. A seed replays only with its binary, and both pass at bc4610e. So neither was traced.
+- **A similar seed:** in 9211129 at a35c2d8, an NFS rename was pending for 14.8 s while the cluster served. The test client doubles its silence timeout up to 16 s, and a power cut of all nodes had raised it.
+  Its last two waits were 5.12 and 10.24 s, the second while one node was down. The next resend was answered within 0.2 s. The check's limit is 10 s, so that client can exceed it by itself.
+- **Another stall of 15 s** was a [summary of a full cluster](bug-new-no-capacity-in-unequal-racks.md), and is fixed. Nothing shows which cause the first two seeds had.
