@@ -116,13 +116,16 @@ Task<bool> MoveWatcher::check_location(KernelNodeId id) {
   const KernelDirectory* directory = state_.nodes.find_directory_state(id);
   if (directory == nullptr || find_credentials(id) == nullptr || state_.nodes.is_alias(id))
     co_return true;
-  const Users users = *find_credentials(id);
+  Users users = *find_credentials(id);
   const InodeId inode = directory->attributes.inode;
   const KernelName location = directory->location;
   const EntryName name{directory->parent_inode, location.name};
   if (find_credentials(location.parent) == nullptr) {
     for (const Credentials& credentials : users) watch_directory(location.parent, credentials);
   }
+  // As in a local file system, a working directory follows a move that its users cannot look up.
+  if (std::ranges::count(users, kRootUser, &Credentials::user) == 0)
+    users.push_back(Credentials{kRootUser});
   for (const Credentials& credentials : users) {
     const Result<Attributes> found = co_await (*session)->lookup_entry(
         credentials, name, client::LookupDetail::kDirectoryIdentity);
