@@ -274,6 +274,20 @@ TEST_F(MountDelayedMessageTest, RenameIsNotRefusedByEntriesOfDifferentInstants) 
   }
 }
 
+// The check is expected to fail, because the kernel links the inode that its lookup has found.
+TEST_F(MountDelayedMessageTest, KnownIssueLinkFindsAReplacedSource) {
+  ASSERT_TRUE(run_script("touch b/source b/next"));
+  int error_number = 0;
+  const auto completion = start_delayed_call(sizeof(fuse_entry_out), [&] {
+    error_number =
+        get_error_number(link(get_path("a/source").c_str(), get_path("a/backup").c_str()));
+  });
+  EXPECT_TRUE(run_script("mv b/next b/source"));
+  std::filesystem::remove(get_path("delayed"));
+  completion.wait();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_number, ENOENT), "error_number");
+}
+
 TEST_F(MountDelayedMessageTest, RenameOfARemovedSourceKeepsThePathOfAnOpenDestination) {
   ASSERT_TRUE(run_script("mkdir b/source b/destination"));
   const FileDescriptor directory = open_file("a/destination", O_RDONLY);
