@@ -44,7 +44,8 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
     thread.rename_call = *thread.system_call;
     thread.lookups.last.permissions = get_permissions(attributes);
   }
-  const bool repeats_inode = thread.lookups.previous.inode == attributes.inode;
+  const bool repeats_inode = thread.lookups.previous.inode == attributes.inode &&
+                             !thread.lookups.previous.precedes_getattr;
   std::optional<SystemCall> retried_call;
   if (is_directory && thread.retry &&
       (thread.retry->name == name.name ||
@@ -186,6 +187,7 @@ void LookupHistory::record_request(const char* request) {
     return;
   }
   thread->last_getattr_node = KernelNodeId(header.nodeid);
+  thread->lookups.last.precedes_getattr = true;
   if (thread->retry && thread->retry->conflict &&
       !thread->retry->conflict->record_getattr(*thread->last_getattr_node)) {
     thread->retry->conflict.reset();

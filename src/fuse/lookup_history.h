@@ -37,6 +37,8 @@ struct RecentLookups {
     std::optional<DirectoryReply> directory_reply;
     // It directly follows a lookup of another name, as that of a rename's destination does.
     bool is_second_name = false;
+    // A getattr has followed it, so it is not the source of a rename that lacks its destination.
+    bool precedes_getattr = false;
     // True if it was answered with kRetry and is known to be the last of its system call.
     bool ends_call = false;
     // Of a directory, until take_rename_permissions.
