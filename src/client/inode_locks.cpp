@@ -58,6 +58,10 @@ Task<Result<std::optional<FileLock>>> InodeLocks::set_lock(const OpenFile* file,
                                                            LockGrantHandler on_grant) {
   const Semaphore::Permit permit = co_await mutex_.acquire();
   const bool acquires = lock.type != LockType::kUnlock;
+  const auto is_exclusive = [](const HeldRange& range) {
+    return range.lock.type == LockType::kExclusive;
+  };
+  if (std::ranges::none_of(ranges_, is_exclusive)) exclusive_lock_time_ = get_loop().get_time();
   // Recorded first, because a request that is cancelled may still take effect.
   if (acquires) ranges_.push_back({lock, file});
   auto conflict = co_await send_change(lock);
@@ -185,6 +189,13 @@ Task<> InodeLocks::undo_grant(const OpenFile* file, FileLock lock) {
 Task<Result<std::optional<FileLock>>> InodeLocks::send_change(FileLock lock) {
   co_await inode_.get_write_buffer().flush_segments();
   Session& session = inode_.get_session();
+  const auto ends_exclusive_lock = [&](const HeldRange& range) {
+    return range.lock.type == LockType::kExclusive && lock.type != LockType::kExclusive &&
+           has_same_owner(range.lock, lock) && has_common_byte(range.lock, lock);
+  };
+  // The lock may protect other files.
+  if (std::ranges::any_of(ranges_, ends_exclusive_lock))
+    co_await session.flush_writes_since(exclusive_lock_time_);
   lock.session = session.get_id();
   co_return co_await session.call(SetLockRequest{.inode = inode_.get_id(), .lock = lock});
 }

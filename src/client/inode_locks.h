@@ -90,6 +90,8 @@ class InodeLocks {
   OpenInode& inode_;
   // Those of one owner and family are disjoint, apart from a request without a reply.
   std::vector<HeldRange> ranges_;
+  // No exclusive lock in ranges_ was requested before this time.
+  TimePoint exclusive_lock_time_;
   boost::intrusive::list<QueuedRequest> queue_;
   bool is_repeating_release_ = false;
   Semaphore mutex_{1};

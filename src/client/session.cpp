@@ -41,13 +41,19 @@ Task<Result<std::unique_ptr<Session>>> Session::create_session(
   co_return session;
 }
 
-Task<Status> Session::close_session(std::optional<Duration> timeout) {
+Task<std::vector<std::shared_ptr<OpenInode>>> Session::flush_writes_since(TimePoint time) {
   std::vector<std::shared_ptr<OpenInode>> inodes;
   for (const auto& [id, inode] : open_inodes_) {
-    if (!inode->get_write_buffer().is_empty()) inodes.push_back(inode->shared_from_this());
+    if (inode->get_write_buffer().may_have_writes_since(time))
+      inodes.push_back(inode->shared_from_this());
   }
   for (const auto& inode : inodes) inode->get_write_buffer().start_flush();
   for (const auto& inode : inodes) co_await inode->get_write_buffer().flush_segments();
+  co_return inodes;
+}
+
+Task<Status> Session::close_session(std::optional<Duration> timeout) {
+  const auto inodes = co_await flush_writes_since(TimePoint::min());
   mark_ended();
   co_await cache_.release_leases();
   CO_RETURN_IF_ERROR(co_await client_.call(route_, CloseSessionRequest{id_}, timeout));

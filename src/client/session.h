@@ -86,6 +86,8 @@ class Session {
   // Waits until the writes that this session has buffered for `inode` are committed or have failed.
   // A failure is recorded in get_lost_writes().
   Task<> flush_inode(InodeId inode);
+  // Flushes the inodes that were written at or after `time`, and returns them.
+  Task<std::vector<std::shared_ptr<OpenInode>>> flush_writes_since(TimePoint time);
   // Keeps `inode` from being reclaimed while the result exists, without opening it. See
   // OpenOptions::round_count_before_lookup.
   std::shared_ptr<OpenInode> hold_found_inode(InodeId inode,

@@ -19,6 +19,7 @@ void WriteBuffer::add_write(const std::shared_ptr<const FileAuthority>& authorit
                             std::string_view data) {
   if (authority != dirty_authority_) seal_dirty_ranges();
   dirty_authority_ = authority;
+  last_write_time_ = get_loop().get_time();
   const size_t piece_size = get_piece_size();
   while (!data.empty()) {
     // A sequential writer has left the previous piece.

@@ -60,6 +60,10 @@ class WriteBuffer {
   Task<> write_back_until_empty();
 
   [[nodiscard]] bool is_empty() const { return dirty_.is_empty() && !has_segments(); }
+  // False if every write that was added at or after `time` has been committed or has failed.
+  [[nodiscard]] bool may_have_writes_since(TimePoint time) const {
+    return !is_empty() && last_write_time_ >= time;
+  }
   // The end of the highest buffered byte, or 0.
   [[nodiscard]] uint64_t get_end_offset() const;
 
@@ -112,6 +116,7 @@ class WriteBuffer {
   std::shared_ptr<const FileAuthority> dirty_authority_;
   // When dirty_ last ceased to be empty.
   TimePoint dirty_time_;
+  TimePoint last_write_time_;
   // Together in the order of the writes. Only a bounded number is active, because those are
   // scanned.
   std::list<Segment> active_;

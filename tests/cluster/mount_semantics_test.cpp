@@ -20,6 +20,30 @@ int lock_file(const FileDescriptor& file, int operation) {
   return get_error_number(flock(file.get_value(), operation));
 }
 
+TEST_F(MountSemanticsTest, RenameAfterALookupOfAnotherLinkKeepsThePathOfADescriptor) {
+  EXPECT_TRUE(run_script(R"sh(
+    cd a
+    perl -e 'open(F, ">old") && link("old", "link") && stat("link") && rename("old", "new") or die $!;
+      $path = readlink("/proc/self/fd/" . fileno(F)); $path =~ m{/new$} or die $path'
+  )sh"));
+}
+
+TEST_F(MountSemanticsTest, EndOfAnExclusiveLockCommitsTheWritesToOtherFiles) {
+  for (const std::string call : {"unlock", "downgrade", "close"}) {
+    FileDescriptor lock_file = open_file("a/lock");
+    const FileDescriptor file = open_file("a/" + call);
+    ASSERT_EQ(lock_range(lock_file, F_SETLK, F_WRLCK, 0, 1), 0);
+    ASSERT_TRUE(write_file_text(file, "record"));
+    ASSERT_EQ(lock_range(lock_file, F_SETLK, F_WRLCK, 2, 1), 0);
+    if (call == "close") {
+      lock_file = FileDescriptor();
+    } else {
+      ASSERT_EQ(lock_range(lock_file, F_SETLK, call == "unlock" ? F_UNLCK : F_RDLCK), 0);
+    }
+    EXPECT_EQ(read_file_text(open_file("b/" + call)), "record") << call;
+  }
+}
+
 TEST_F(MountSemanticsTest, LocksExcludeOtherMountAndSurviveNodeFailure) {
   FileDescriptor holder = open_file("a/file");
   const FileDescriptor other = open_file("b/file");
