@@ -93,7 +93,7 @@ void ContentEditor::store_block(uint64_t index, const ExtentList& old_extents,
     view_.erase_row(make_chunk_use_key(chunk.id, index));
     if (retains_old_chunks) {
       view_.put_row(make_chunk_use_key(chunk.id, index, Table::kReplacedChunk), chunk);
-      outcome_.has_replaced_chunks = true;
+      outcome_.replaced_chunks.push_back(chunk);
     } else {
       view_.put_row(make_chunk_use_key(chunk.id, index, Table::kReleasedChunk), chunk);
       outcome_.released_chunks.push_back(chunk);
@@ -304,14 +304,14 @@ void ContentEditor::continue_erasure() {
 }
 
 void ContentEditor::commit_compaction(const ExtentList& source, const Extent& compacted,
-                                      FeatureVersion feature_version) {
+                                      bool retains_old_chunks) {
   const uint64_t index = compacted.offset / kBlockSize;
   const std::optional<Extent> usable = compacted.clip_to({row_.inline_size, row_.size});
   const ExtentList old_extents = reader_.load_block(index);
   if (!usable || old_extents.empty()) return;
   ExtentList new_extents = old_extents;
   apply_compaction(new_extents, source, *usable);
-  store_block(index, old_extents, new_extents, feature_version >= kFeatureVersion3);
+  store_block(index, old_extents, new_extents, retains_old_chunks);
 }
 
 void ContentEditor::commit_rewrite(const ExtentList& source,

@@ -18,10 +18,10 @@ struct BlockId {
 // What the leader does after a step that edited content.
 struct EditOutcome {
   std::vector<chunk::ChunkReference> released_chunks;
+  std::vector<chunk::ChunkReference> replaced_chunks;
   std::vector<BlockId> fragmented_blocks;
   // The file whose tail should move to a chunk.
   std::optional<InodeId> due_tail;
-  bool has_replaced_chunks = false;
   bool has_started_erasure = false;
   bool has_hidden_inline_data = false;
   // The edit failed with kConflict, and can succeed after an erasure or a compaction has advanced.
@@ -61,7 +61,7 @@ class ContentEditor {
   void continue_erasure();
   // See apply_compaction.
   void commit_compaction(const ExtentList& source, const Extent& compacted,
-                         FeatureVersion feature_version);
+                         bool retains_old_chunks);
   // See apply_rewrite. It leaves `row` unchanged.
   void commit_rewrite(const ExtentList& source, const std::vector<chunk::ChunkReference>& chunks,
                       FeatureVersion feature_version);

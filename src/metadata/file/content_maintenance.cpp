@@ -27,7 +27,7 @@ void ContentMaintenance::handle_outcome(const EditOutcome& outcome) {
     chunk_client_.send_garbage_hints(outcome.released_chunks);
     auditor_.schedule_audit();
   }
-  if (outcome.has_replaced_chunks) releaser_.schedule_scan();
+  if (!outcome.replaced_chunks.empty()) releaser_.add_chunks(outcome.replaced_chunks);
   if (outcome.has_started_erasure) {
     has_erasures_ = true;
     erasure_waiter_.notify_all();
@@ -185,7 +185,7 @@ Task<Result<bool>> ContentMaintenance::compact_window(BlockId block) {
     ASSIGN_OR_RETURN(InodeRow row, load_inode(view, block.inode));
     ContentEditor(view, block.inode, row, options, outcome)
         .commit_compaction(source, {range.begin, chunk.size, 0, chunk},
-                           leader_.get_router().get_map().feature_version);
+                           releaser_.can_retain_chunks(block.inode, row.allocated_bytes));
     view.put_row(make_inode_key(block.inode), row);
     return {};
   };

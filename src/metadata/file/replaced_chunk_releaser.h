@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "chunk/chunk_client.h"
@@ -19,9 +20,14 @@ class ReplacedChunkReleaser {
 
   // Runs for the whole term, and begins with the rows that earlier leaders left.
   Task<Status> run_scans();
-  void schedule_scan();
+  // Called after the rows of `chunks` are committed.
+  void add_chunks(const std::vector<chunk::ChunkReference>& chunks);
+  // False if a compaction of this file must release its old chunks at once.
+  [[nodiscard]] bool can_retain_chunks(InodeId inode, uint64_t allocated_bytes) const;
 
  private:
+  Task<Result<std::vector<storage::Row>>> scan_page(std::string cursor);
+  Task<Status> load_retained_bytes();
   Task<Status> scan_rows();
   [[nodiscard]] bool is_cluster_almost_full() const;
   Task<Result<bool>> has_blocks(InodeId inode);
@@ -30,6 +36,8 @@ class ReplacedChunkReleaser {
   LeaderContext& leader_;
   chunk::ChunkClient& chunk_client_;
   ReleaseAuditor& auditor_;
+  // The sizes of each file's replaced chunks. Approximate while rows are being committed.
+  std::map<InodeId, uint64_t> retained_bytes_;
   bool is_scan_due_ = true;
   WaitList scan_waiter_;
 };

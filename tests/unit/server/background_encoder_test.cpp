@@ -136,8 +136,8 @@ class BackgroundEncoderTest : public ClusterTest {
     std::erase(voters, find_root_leader());
     return voters.back();
   }
-  // Writes a file and stops a follower, which it returns. An append then causes a compaction.
-  NodeId compact_file_without_follower(size_t node_count = 3) {
+  // Returns the follower. The file's next append causes a compaction.
+  NodeId write_file_and_stop_follower(size_t node_count) {
     simulation::ClusterOptions options = make_options(node_count);
     options.node.metadata.files.compaction_extent_count = kFileSize / kWriteSize;
     options.node.metadata.files.inline_limit = 0;
@@ -147,10 +147,22 @@ class BackgroundEncoderTest : public ClusterTest {
     simulator_.run_for(200ms);
     const NodeId follower = find_root_follower();
     cluster_->get_host(follower).kill_process();
+    return follower;
+  }
+  NodeId compact_file_without_follower(size_t node_count = 3) {
+    const NodeId follower = write_file_and_stop_follower(node_count);
     write_range(kFileSize, kFileSize + kWriteSize);
     simulator_.run_for(1min);
     EXPECT_EQ(get_coverage_count("file.block_compacted"), 1);
     return follower;
+  }
+  // Overwrites single bytes from `offset` on, until `count` more compactions have run.
+  void force_compactions(size_t offset, uint64_t count) {
+    const uint64_t final_count = get_coverage_count("file.block_compacted") + count;
+    for (; get_coverage_count("file.block_compacted") < final_count; offset += 2) {
+      ASSERT_LT(offset, published_files_[path_].size());
+      ASSERT_NO_FATAL_FAILURE(write_range(offset, offset + 1));
+    }
   }
   double count_stored_file_versions() {
     const uint64_t byte_count =
@@ -316,6 +328,40 @@ TEST_F(BackgroundEncoderTest, ReplacedChunksAreFreedWhenTheVoterReturns) {
   cluster_->start_node(follower);
   simulator_.run_for(40s);
   EXPECT_EQ(count_stored_file_versions(), 1);
+}
+
+TEST_F(BackgroundEncoderTest, ReplacedChunksAreLimitedByTheFileSizeAcrossLeaderChanges) {
+  const NodeId follower = compact_file_without_follower();
+  for (int term = 0; term < 2; ++term) {
+    force_compactions(0, 6);
+    simulator_.run_for(40s);
+    EXPECT_EQ(count_stored_file_versions(), 3);
+    const NodeId leader = find_root_leader();
+    cluster_->get_host(leader).kill_process();
+    cluster_->start_node(leader);
+    simulator_.run_for(10s);
+  }
+  // Released chunks no longer count toward the limit.
+  cluster_->start_node(follower);
+  simulator_.run_for(40s);
+  cluster_->get_host(find_root_follower()).kill_process();
+  force_compactions(0, 1);
+  simulator_.run_for(40s);
+  EXPECT_EQ(count_stored_file_versions(), 2);
+}
+
+// The check is expected to fail: compactions of the second block exhaust the file's limit.
+TEST_F(BackgroundEncoderTest, KnownIssueRepeatedlyCompactedFileSurvivesARecovery) {
+  constexpr size_t kSecondBlockOffset = 4 << 20;
+  const NodeId survivor = write_file_and_stop_follower(9);
+  write_range(kSecondBlockOffset, kSecondBlockOffset + kFileSize);
+  force_compactions(kSecondBlockOffset, 6);
+  write_range(kFileSize, kFileSize + 1);
+  simulator_.run_for(1min);
+  recover_from_replica(survivor);
+  published_files_[path_].resize(kFileSize);
+  const bool is_readable = run_client(read_published_files()).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 }
 
 TEST_F(BackgroundEncoderTest, ReplacedChunksOfARemovedFileAreFreedWithoutTheVoter) {
