@@ -6,9 +6,9 @@
 
 **Cause.** The survivor's map had no record that the interval had been served.
 
-**Fix.** The first map of a recovered controller retires the current interval of each schedule, and schedules wait for that map. From feature version 3.
-An administrator can still create the name again, also by adding a schedule that the recovery has lost.
+**Fix.** The first map of a recovered controller has the recovery's time. Schedules wait for that map, and skip that time's interval. From feature version 3.
+An administrator can still create the name again. The first fix retired only the names of the survivor's schedules, and the independent retest added a lost schedule again.
 
-**Test.** `RecoveredScheduleTest.ScheduleDoesNotRestoreALostSnapshot` failed without the fix.
+**Test.** Both cases of `RecoveredScheduleTest` failed before their fixes.
 
-**Cost.** That interval can have no scheduled snapshot.
+**Cost.** That interval can have no scheduled snapshot, also of a new schedule.

@@ -189,7 +189,7 @@ Task<> Leader::run_planning() {
 }
 
 Task<> Leader::run_schedules() {
-  // adopt_newer_map first retires the names that a forced recovery may have lost.
+  // adopt_newer_map first sets SnapshotCatalog::recovery_time.
   while (!has_map_of_epoch()) co_await map_changed_.wait();
   co_await snapshots_.run_schedules();
 }
@@ -276,7 +276,7 @@ Task<> Leader::adopt_newer_map() {
   }
   static_cast<void>(co_await change_map([&](ClusterMap& map) {
     if (newer_map && newer_map->version > map.version) map = std::move(*newer_map);
-    if (map.version < get_first_epoch_version()) snapshots_.retire_current_intervals(map);
+    if (map.version < get_first_epoch_version()) snapshots_.record_recovery_time(map);
     map.version = std::max(map.version, get_first_epoch_version());
     return Status();
   }));

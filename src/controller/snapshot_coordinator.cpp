@@ -231,14 +231,8 @@ Task<Status> SnapshotCoordinator::change_catalog(ChangeSnapshotsRequest request)
       CommandStage::kReceived);
 }
 
-void SnapshotCoordinator::retire_current_intervals(ClusterMap& map) const {
-  if (map.feature_version < kFeatureVersion3) return;
-  SnapshotCatalog& catalog = map.snapshot_catalog;
-  for (const SnapshotSchedule& schedule : catalog.schedules) {
-    retire_name(catalog, {.name = make_scheduled_name(schedule, get_time()),
-                          .epoch = catalog.last_epoch,
-                          .schedule_name = schedule.name});
-  }
+void SnapshotCoordinator::record_recovery_time(ClusterMap& map) const {
+  if (map.feature_version >= kFeatureVersion3) map.snapshot_catalog.recovery_time = get_time();
 }
 
 Task<> SnapshotCoordinator::run_schedules() {

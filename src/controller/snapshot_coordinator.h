@@ -25,8 +25,8 @@ class SnapshotCoordinator {
 
   Task<Status> create_snapshot(CreateSnapshotRequest request, std::string schedule_name = {});
   Task<Status> change_catalog(ChangeSnapshotsRequest request);
-  // For the first map after a forced recovery, which can lack the snapshots of these intervals.
-  void retire_current_intervals(ClusterMap& map) const;
+  // For the first map after a forced recovery.
+  void record_recovery_time(ClusterMap& map) const;
   // Runs for the whole term.
   Task<> run_schedules();
 

@@ -22,6 +22,7 @@ bool is_interval_served(const SnapshotCatalog& catalog, const SnapshotSchedule& 
            snapshot.name < next_name;
   };
   return catalog.find_snapshot(name) != nullptr ||
+         make_scheduled_name(schedule, catalog.recovery_time) == name ||
          std::ranges::any_of(catalog.snapshots, is_in_interval) ||
          std::ranges::any_of(catalog.retired_snapshots, is_in_interval);
 }

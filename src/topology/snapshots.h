@@ -57,6 +57,9 @@ struct SnapshotCatalog {
   // The newest deleted snapshots of current and removed schedules, which must not be created again.
   // Ordered by epoch. From feature version 3.
   std::vector<SnapshotInfo> retired_snapshots;
+  // Of the controller's last forced recovery, which can lose snapshots and schedules. Every
+  // schedule skips the interval that contains it. From feature version 3.
+  WallTime recovery_time;
 
   // Returns nullptr for an unknown name.
   [[nodiscard]] const SnapshotInfo* find_snapshot(std::string_view name) const;

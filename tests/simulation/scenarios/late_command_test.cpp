@@ -171,6 +171,16 @@ TEST_F(LateCommandTest, LengthenedScheduleDoesNotRestoreAnExpiredSnapshot) {
 class RecoveredScheduleTest : public FileSystemTest {
  protected:
   RecoveredScheduleTest() : FileSystemTest(3) {}
+
+  void recover_from_first_node() {
+    const std::vector lost_nodes{NodeId(1), NodeId(2)};
+    for (const NodeId node : lost_nodes) cluster_.get_host(node).cut_power();
+    cluster_.start_node(NodeId(0));
+    simulator_.run_for(5s);
+    const auto plans = plan_recovery(cluster_.collect_status().value(), lost_nodes).value();
+    for (const admin::RecoveryPlan& plan : plans)
+      ASSERT_TRUE(is_ok(simulator_.run_task(recover_shard(cluster_.get_admin_connection(), plan))));
+  }
 };
 
 TEST_F(RecoveredScheduleTest, ScheduleDoesNotRestoreALostSnapshot) {
@@ -185,18 +195,26 @@ TEST_F(RecoveredScheduleTest, ScheduleDoesNotRestoreALostSnapshot) {
   cluster_.get_host(NodeId(0)).kill_process();
   while (get_last_name() == surviving_name) simulator_.run_for(5s);
   const std::string lost_name = get_last_name();
-  const std::vector lost_nodes{NodeId(1), NodeId(2)};
-  for (const NodeId node : lost_nodes) cluster_.get_host(node).cut_power();
-  cluster_.start_node(NodeId(0));
-  simulator_.run_for(5s);
-  const auto plans = plan_recovery(cluster_.collect_status().value(), lost_nodes).value();
-  for (const admin::RecoveryPlan& plan : plans)
-    ASSERT_TRUE(is_ok(simulator_.run_task(recover_shard(connection, plan))));
+  recover_from_first_node();
 
   simulator_.run_for(3min);
   const SnapshotCatalog catalog = cluster_.collect_status().value().map->snapshot_catalog;
   EXPECT_EQ(catalog.find_snapshot(lost_name), nullptr);
   EXPECT_GT(catalog.snapshots.back().name, lost_name);
+}
+
+TEST_F(RecoveredScheduleTest, RepeatedScheduleDoesNotRestoreALostSnapshot) {
+  const auto run_schedule = [&] {
+    EXPECT_TRUE(is_ok(simulator_.run_task(set_snapshot_schedule(
+        cluster_.get_admin_connection(), {"auto", std::chrono::days(1), 5}))));
+    simulator_.run_for(40s);
+    return cluster_.collect_status().value().map->snapshot_catalog.snapshots.size();
+  };
+  ASSERT_TRUE(is_ok(cluster_.wait_until_healthy()));
+  cluster_.get_host(NodeId(0)).kill_process();
+  ASSERT_EQ(run_schedule(), 1U);
+  recover_from_first_node();
+  EXPECT_EQ(run_schedule(), 0U);
 }
 
 }  // namespace
