@@ -1,16 +1,29 @@
-# A rename was refused by entries that never existed together
+# A rename was refused by entries that never existed together (open)
 
 - **Found by:** the independent check of recorded histories, as a rare `EEXIST` of `RENAME_NOREPLACE` with no legal order.
 - **Cause:** `do_renameat2` in Linux 6.1 looks up the source, then the destination, and returns `EEXIST` if both are positive. It sends no rename. If another client moves the source
   to the destination between the lookups, the only legal results are success and `ENOENT`. `may_delete` gives `EISDIR` and `ENOTDIR` in the same way.
-- **Fix:** if the destination's lookup would make the kernel refuse, the mount first reads both names again. An unchanged inode and change time of one name prove that it existed
-  when the other was found. If the source is gone, `ESTALE` makes the kernel repeat the call. In a repeated call the mount hides the destination instead, and the cluster decides.
-- **Test:** `MountDelayedMessageTest.RenameIsNotRefusedByEntriesOfDifferentInstants` delays the reply to the first lookup. Its seven races failed without the fix, and its control passed.
-  The check of histories ran for 60 s before and after the fix, with over 50,000 calls on names each, and showed this error in neither run. A run of 240 s after it, with kills, pauses and 128,249 such calls, had no violation.
-- **Cost:** a refused rename takes two more lookups, and up to 16 while both inodes keep changing. `mv FILE DIRECTORY` begins with such a rename. The time was not measured.
+  `EINVAL` and `ENOTEMPTY` use ancestors that the mount confirms before the lookups.
+- **Frequency:** two checks of histories of 60 s, with over 50,000 calls on names each, showed no such `EEXIST`. Each had one such `EINVAL` in about 16,000 calls.
+- **Tests:** `MountDelayedMessageTest.KnownIssueRenameIsNotRefusedByEntriesOfDifferentInstants` forces seven races by delaying the reply to the first lookup.
+  `KnownIssueRenameIsNotRefusedByAFormerAncestor` forces the race with an ancestor.
 - **Rejected:** always hiding the destination. That drops its dentry, which breaks `getcwd` and detaches mounts, and the kernel then gives `EACCES` or `ENOTDIR` where `EEXIST` comes first.
-- **Still open:**
-  - For the same reason, a destination that is in use keeps its dentry. The refusal is wrong if it has left its name and returns between the lookups: `KnownIssueRenameIsNotRefusedByAnOpenFileThatReturnsToItsName`.
-  - The refusal also stands after eight rounds without a proof, and for callers that the daemon cannot inspect. A directory's cached change time can hide that it left and returned.
-  - With a hidden destination, the kernel can refuse for permissions or a trailing slash where `ENOENT` or `EEXIST` comes first.
-  - `EINVAL` and `ENOTEMPTY` use ancestors that the mount confirms before the lookups. Both runs of 60 s had one such `EINVAL` in about 16,000 calls: `KnownIssueRenameIsNotRefusedByAFormerAncestor`.
+
+## Failed attempt: 4309fd85
+
+If the destination's lookup would make the kernel refuse, the mount read both names again. If the source was gone or had another type, `ESTALE` made the kernel repeat the call.
+In a revalidation or a repeated call, the mount reported the destination as missing, so that the cluster would decide.
+
+That fixed the seven forced races, and three workloads with 259 wrong `EEXIST` at bc4610e had none on Linux 7.3. On Linux 6.1, a directory still got it in 15 of 410 calls.
+The independent retest of the mount then found three regressions, all without faults. The counts are from Linux 7.3.
+
+| Regression | With the attempt | At bc4610e |
+|---|---|---|
+| `ENOTDIR`, `EACCES`, `EPERM` or `EISDIR` for a destination that existed throughout, if another client removed the source. It also showed on Linux 6.1. | 310 of 11,121 calls | 0 of 16,715 |
+| The kernel dropped an unchanged destination's dentry beside a `chdir` or `open`, of which the daemon learns too late. `getcwd` gave `ENOENT`, and `/proc/PID/fd` showed `(deleted)`. | 149 of 5,153 calls | 0 of 5,365 |
+| **Lost data.** `rename("source", "frame/")` replaced the regular file `frame`, if another client changed `source` from a directory to a file. By reading, the kernel accepted the slash for a directory and a missing destination, and the request has no slash. | 3 of 3 runs, within 1,200 calls | 0 of 20,104 calls |
+
+The attempt was undone, because the original bug is only a wrong error of a call without effect. The wrong guess was that hiding the destination is safe if it is rare:
+each of the kernel's later checks then runs on a state that never existed.
+
+Not tried: keeping the refusal if the destination is known to have existed at the source's lookup.

@@ -39,7 +39,7 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
                                         const Attributes& attributes) {
   const bool is_directory = attributes.type == FileType::kDirectory;
   ThreadState& thread = obtain_thread(thread_id);
-  thread.add_lookup({name, attributes.inode, attributes.type, attributes.change_time});
+  thread.add_lookup({name, attributes.inode});
   if (is_directory && thread.system_call && thread.system_call->is_rename()) {
     thread.rename_call = *thread.system_call;
     thread.lookups.last.permissions = get_permissions(attributes);
@@ -135,16 +135,6 @@ InodeId LookupHistory::find_rename_source(pid_t thread_id, const KernelName& des
   const ThreadState& thread = obtain_thread(thread_id);
   const RecentLookups::Lookup& last = thread.lookups.last;
   return thread.names_since_getattr > 0 && last.name != destination ? last.inode : InodeId();
-}
-
-std::optional<RecentLookups::Lookup> LookupHistory::find_source_lookup(
-    pid_t thread_id, const KernelName& destination) {
-  const ThreadState& thread = obtain_thread(thread_id);
-  const bool is_repeated = thread.lookups.last.name == destination;
-  const RecentLookups::Lookup& source = is_repeated ? thread.lookups.previous : thread.lookups.last;
-  if (thread.names_since_getattr < (is_repeated ? 2 : 1) || source.inode == InodeId())
-    return std::nullopt;
-  return source;
 }
 
 std::optional<Permissions> LookupHistory::take_rename_permissions(pid_t thread_id,

@@ -31,8 +31,6 @@ struct RecentLookups {
     KernelName name;
     // InodeId() if the lookup failed.
     InodeId inode;
-    FileType type = FileType::kRegular;
-    WallTime change_time;
     // Nothing for other types and for aliases.
     std::optional<DirectoryReply> directory_reply;
     // It directly follows a lookup of another name, as that of a rename's destination does.
@@ -108,9 +106,6 @@ class LookupHistory {
   // Returns what the thread has found by a lookup of another name than `destination`, if no getattr
   // has followed that. Otherwise it returns InodeId().
   [[nodiscard]] InodeId find_rename_source(pid_t thread_id, const KernelName& destination);
-  // Returns that lookup, also if the kernel is repeating the one of `destination`.
-  [[nodiscard]] std::optional<RecentLookups::Lookup> find_source_lookup(
-      pid_t thread_id, const KernelName& destination);
   // If `call` is a rename that has found the directory `inode` under one of its two names, returns
   // the permissions of that lookup, once. Later ones could be from after the directory has left.
   std::optional<Permissions> take_rename_permissions(pid_t thread_id, const SystemCall& call,

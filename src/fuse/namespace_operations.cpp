@@ -9,7 +9,6 @@
 #include "fuse/moved_directory.h"
 #include "fuse/publication.h"
 #include "fuse/redundant_lookup.h"
-#include "fuse/rename_refusal.h"
 #include "fuse/size_refresh.h"
 #include "protocol/conditional_operations.h"
 #include "protocol/permissions.h"
@@ -67,8 +66,6 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
     request.expect_hidden_reference(call.may_lead_to_mount() && !is_intermediate);
   }
   Result<Attributes> attributes = co_await resolve_lookup(request, name);
-  if (attributes && call.is_rename())
-    CO_RETURN_IF_ERROR(co_await confirm_rename_refusal(request, call, name, attributes));
   if (attributes && SnapshotEpochs::has_epoch(attributes->inode))
     co_await state.snapshot_epochs.refresh_epoch(*request.get_session(), attributes->inode);
   // A directory of a deleted snapshot was not empty.

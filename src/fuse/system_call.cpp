@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdio>
 #include <cstdlib>
 
 namespace reelfs::fuse {
@@ -87,8 +86,6 @@ void SystemCall::decode_arguments(int64_t number, const Arguments& arguments) {
 bool SystemCall::is_rename() const {
   return is_one_of(number_, {SYS_rename, SYS_renameat, SYS_renameat2});
 }
-
-bool SystemCall::renames_exclusively() const { return is_rename() && flags_ == RENAME_NOREPLACE; }
 
 bool SystemCall::overrides_append_flag() const {
   // RWF_NOAPPEND of Linux 6.9.

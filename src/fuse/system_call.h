@@ -21,8 +21,6 @@ class SystemCall {
   // False also for a worker of io_uring, and for a 32-bit program, whose calls have other numbers.
   [[nodiscard]] bool is_decoded() const { return number_ >= 0; }
   [[nodiscard]] bool is_rename() const;
-  // True for a rename with RENAME_NOREPLACE.
-  [[nodiscard]] bool renames_exclusively() const;
   [[nodiscard]] bool is_stat() const;
   // True for an open with O_CREAT and O_EXCL.
   [[nodiscard]] bool creates_exclusively() const;
