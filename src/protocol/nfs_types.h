@@ -55,7 +55,6 @@ enum class NfsStatus : uint32_t {
   kSymlink = 10029,
   kAttributeNotSupported = 10032,
   kNoGrace = 10033,
-  kReclaimBad = 10034,
   kBadXdr = 10036,
   kLocksHeld = 10037,
   kOpenMode = 10038,

@@ -13,7 +13,6 @@ using Claim = OpenOperation::Claim;
 using CreateMode = OpenOperation::CreateMode;
 
 constexpr int kVerifierHalfBits = 32;
-constexpr std::string_view kLinuxOpenOwnerPrefix = "open id:";
 
 DelegationRefusal refuse_delegation(uint32_t share_access) {
   using Reason = DelegationRefusal::Reason;
@@ -23,16 +22,6 @@ DelegationRefusal refuse_delegation(uint32_t share_access) {
   if (preference == OpenOperation::kPreferNoDelegation) reason = Reason::kNotWanted;
   if (preference == OpenOperation::kCancelPreference) reason = Reason::kCancelled;
   return {DelegationRefusal::Kind::kWithReason, reason};
-}
-
-// State survives the failure of a node, so a client reclaims only opens that have ended with its
-// locks. After NFS4ERR_NO_GRACE, Linux reopens all its files by handle, and every descriptor except
-// a lock's own writes again. NFS4ERR_IO fails the descriptors of this open. NFS4ERR_RECLAIM_BAD
-// reopens only this one, so Linux goes on to reclaim the others.
-NfsStatus choose_reclaim_refusal(const OpenOperation& operation) {
-  if (!operation.owner.name.starts_with(kLinuxOpenOwnerPrefix)) return NfsStatus::kNoGrace;
-  return (operation.share_access & kNfsShareWrite) != 0 ? NfsStatus::kIoError
-                                                        : NfsStatus::kReclaimBad;
 }
 
 Status check_open_arguments(const OpenOperation& operation) {
@@ -47,8 +36,9 @@ Status check_open_arguments(const OpenOperation& operation) {
     case Claim::kName:
     case Claim::kHandle:
       return {};
+    // State survives the failure of a node, so there is never anything to reclaim.
     case Claim::kReclaim:
-      return make_error(choose_reclaim_refusal(operation));
+      return make_error(NfsStatus::kNoGrace);
     case Claim::kDelegationByName:
     case Claim::kDelegationByHandle:
       return make_error(NfsStatus::kBadStateId);

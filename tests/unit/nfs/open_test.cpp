@@ -26,20 +26,6 @@ TEST_F(NfsOpen, CreateOpensTheFileThatItFoundAlthoughThatIsReplacedMeanwhile) {
   EXPECT_EQ(reply.get_result().state.inode, replaced);
 }
 
-TEST_F(NfsOpen, ReclaimGetsTheStatusAfterWhichLinuxReopensOnlyForReading) {
-  write_natively("frame", "pixels");
-  const auto reclaim_open = [&](std::string_view owner, uint32_t share_access) {
-    OpenOperation open{.share_access = share_access};
-    open.owner.name = owner;
-    open.claim = OpenOperation::Claim::kReclaim;
-    return nfs_.run_compound(PutRootHandleOperation(), LookupOperation{"frame"}, open).status;
-  };
-  EXPECT_EQ(reclaim_open("open id:1", kNfsShareWrite), NfsStatus::kIoError);
-  EXPECT_EQ(reclaim_open("open id:1", kNfsShareBoth), NfsStatus::kIoError);
-  EXPECT_EQ(reclaim_open("open id:1", kNfsShareRead), NfsStatus::kReclaimBad);
-  EXPECT_EQ(reclaim_open("other", kNfsShareBoth), NfsStatus::kNoGrace);
-}
-
 TEST_F(NfsOpen, FileOfASnapshotIsReadOnly) {
   write_natively("frame", "pixels");
   ASSERT_TRUE(
