@@ -17,5 +17,6 @@ pages loses direct I/O into mappings. Neither was attempted. The release of a sh
 **Test.** `MountSemanticsTest.EndOfAnExclusiveLockCommitsTheWritesToOtherFiles` failed without the fix.
 `MountKnownIssueTest.LockOfASeparateFileRefreshesAnOpenFile` shows the old content.
 
-**Cost**, not measured. The release waits for what any process of the mount has written meanwhile, also during an outage of those files' shards, and ends
+**Cost.** Beside two streams on a link of 100 Mbit/s, a closed `flock` stayed held for 5.5 to 6 s instead of 0.03 s.
+The release waits for what any process of the mount has written meanwhile, also during an outage of those files' shards, and ends
 the coalescing of those writes. It scans the session's open inodes.

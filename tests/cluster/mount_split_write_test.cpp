@@ -82,10 +82,14 @@ class MountSplitWriteTest : public MountOpenFilesTest {
       EXPECT_EQ(*mapping.get_data(), 'o');
       EXPECT_EQ(kill(get_node(0).pid, SIGSTOP), 0);
       store = std::async(std::launch::async, [&] {
-        EXPECT_TRUE(wait_until([&] { return *mapping.get_data() == '\0'; }));
-        // An earlier store becomes part of the write's request.
-        std::this_thread::sleep_for(200ms);
-        mapping.store_text(0, "o");
+        const auto access = std::async(std::launch::async, [&] {
+          EXPECT_TRUE(wait_until([&] { return *mapping.get_data() == '\0'; }));
+          // An earlier store becomes part of the write's request.
+          std::this_thread::sleep_for(200ms);
+          mapping.store_text(0, "o");
+        });
+        // If the page has been dropped, its fault waits for the stopped node.
+        access.wait_for(20s);
         EXPECT_EQ(kill(get_node(0).pid, SIGCONT), 0);
       });
     });
