@@ -50,7 +50,8 @@ Status recover_cluster(const RecoverArguments& arguments) {
   if (status.map->feature_version >= kFeatureVersion3) {
     std::this_thread::sleep_for(kSessionReplacementTime);
     fmt::print(
-        "The recovery of a metadata shard expires all sessions, and releases their locks.\n");
+        "The recovery of a metadata shard expires all sessions, and releases their locks, "
+        "except for sessions whose home shard has no surviving replica.\n");
   }
   fmt::print("Never start node {} with its old data directory. Run 'reelfs fsck' next.\n",
              fmt::join(lost_nodes, " or node "));
