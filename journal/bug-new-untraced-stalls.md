@@ -3,4 +3,5 @@
 - **Found by:** seeds 7300446 and 395 of the simulation, in builds that were not kept. A seed replays only with its binary, and both pass at bc4610e. So neither was traced.
 - **A similar seed:** in 9211129 at a35c2d8, an NFS rename was pending for 14.8 s while the cluster served. The test client doubles its silence timeout up to 16 s, and a power cut of all nodes had raised it.
   Its last two waits were 5.12 and 10.24 s, the second while one node was down. The next resend was answered within 0.2 s. The check's limit is 10 s, so that client can exceed it by itself.
+  A change that stops the workloads' doubling at 4 s was written, but not adopted. The client's timeout and the check's limit are unchanged, so other seeds can fail in the same way.
 - **Another stall of 15 s** was a [summary of a full cluster](bug-new-no-capacity-in-unequal-racks.md), and is fixed. Nothing shows which cause the first two seeds had.
