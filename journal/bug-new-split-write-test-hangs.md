@@ -8,4 +8,4 @@
 
 **Fix.** Another thread continues the node after the store, or after 20 s. The assertions are unchanged.
 
-**Test.** 120 runs passed, two of them after the 20 s. Such a run does not exercise the overlap of the store and the write.
+**Test.** 120 runs passed, two of them after the 20 s. Such a run does not exercise the overlap of the store and the write, so it now counts as skipped.

@@ -213,3 +213,24 @@ Two rounds of 0.3.0 reached a time limit of 90 s before their mount figures, so 
 | `posix:list_directory` | 40,877 | 2,179; 5,467; 15,463 | 0.13 |
 
 The `posix` workloads ran in one command, with `--seconds 2`.
+
+## 566f4c6 against 0.3.0
+
+Build 566f4c6 alternated with 0.3.0 (1634120) three times. In rounds of 42 s, the virtual CPUs together waited 4 to 13 s for the host.
+The `posix` workloads ran in separate rounds of 30 s, as one command with `--seconds 2`, and waited up to 2 s.
+
+| Command | Figure | 0.3.0 | 566f4c6 | Ratio of medians |
+|---|---|---|---|---|
+| `farm --sessions 32 --rate 842 --move-rate 0 --directory-count 16 --warm-up 2 --duration 5` | Call p50 | 0.54; 0.67; 0.66 | 1.28; 1.33; 1.42 | 2.00 |
+| | Call p99 | 2.8; 3.1; 3.1 | 4.2; 4.5; 4.4 | 1.42 |
+| | Mount CPU per call, us | 270; 317; 319 | 602; 607; 624 | 1.92 |
+| `render --protocol mount --sessions 16 --duration 4` | Tasks/s | 128.2; 110.5; 122.5 | 45.2; 42.5; 44.8 | 0.37 |
+| `stream --protocol mount --sessions 2 --duration 3` | 32 MiB frames/s | 18.3; 20.0; 20.7 | 21.3; 19.3; 20.0 | 1.00, within the noise |
+| `hot-create --sessions 2000 --duration 4` | Files/s | 234,685; 245,762; 269,371 | 187,922; 241,168; 251,005 | 0.98, within the noise |
+| `peak --protocol nfs --nfs-options handles --sessions 256 --duration 3` | Operations/s | 80,061; 96,371; 92,777 | 66,359; 73,464; 79,895 | 0.79 |
+| `hot-publish` with the same options | Frames/s | 14,756; 16,222; 16,489 | 13,106; 12,127; 12,883 | 0.79 |
+| `posix:create_shared` | Operations/s | 6,838; 6,289; 6,375 | 6,450; 5,682; 5,863 | 0.92 |
+| `posix:stat` | Operations/s | 198,442; 153,938; 188,206 | 57,086; 49,825; 52,694 | 0.28 |
+| `posix:list_directory` | Operations/s | 70,082; 63,588; 70,553 | 37,008; 32,810; 29,636 | 0.47 |
+| `posix:rename_cross_directory` | Operations/s | 3,787; 3,279; 3,840 | 3,541; 3,599; 3,510 | 0.94, within the noise |
+| `posix:publish_frame:4` | Operations/s | 2,887; 2,438; 2,831 | 2,779; 2,665; 2,729 | 0.96, within the noise |

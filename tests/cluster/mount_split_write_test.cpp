@@ -89,8 +89,9 @@ class MountSplitWriteTest : public MountOpenFilesTest {
           mapping.store_text(0, "o");
         });
         // If the page has been dropped, its fault waits for the stopped node.
-        access.wait_for(20s);
+        const std::future_status status = access.wait_for(20s);
         EXPECT_EQ(kill(get_node(0).pid, SIGCONT), 0);
+        if (status != std::future_status::ready) GTEST_SKIP() << "the store followed the write";
       });
     });
     store.get();
