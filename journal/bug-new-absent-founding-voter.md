@@ -12,3 +12,5 @@
 - **No fix was attempted.** Abandoning the shard is unsafe once it accepts directories. A process could verify its first replica of a shard that is newer than itself,
   as `ReplicaSupervisor::bootstrap_shards` does, but that changes which votes count, and must exclude removed and damaged replicas.
   Alternatively, the controller could keep a shard closed and abandonable until all founding voters are verified.
+- **Test:** `IsolatedFoundingVoterTest.KnownIssueElectsLeaderIfIsolatedDuringShardCreation`, in which a forced recovery then restores a healthy cluster.
+  `ElectsLeaderIfIsolatedAfterShardCreation` starts the partition 2 s later, and needs no recovery.
