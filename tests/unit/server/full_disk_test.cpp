@@ -497,6 +497,22 @@ TEST_F(FullDiskTest, KnownIssueTwoSilentNodesBesideAFullOneCauseNoError) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_no_space), "has_no_space");
 }
 
+TEST_F(FullDiskTest, KnownIssueFiveCopiesFitIfOneNodeOfTheSecondRackHasSpace) {
+  simulation::ClusterOptions options = make_options(7);
+  options.specification.replica_count = 5;
+  options.rack_count = 2;
+  start_cluster(options);
+  // The second rack has the nodes 1, 3 and 5.
+  leave_little_space({3});
+  simulator_.run_for(5s);
+  ASSERT_TRUE(is_ok(run_client(publish_file("/first", kChunkedFileSize))));
+  leave_little_space({5});
+  simulator_.run_for(5s);
+  const bool has_no_space =
+      has_error(run_client(publish_file("/second", kChunkedFileSize)), ErrorCode::kNoSpace);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_no_space), "has_no_space");
+}
+
 TEST_F(FullDiskTest, KnownIssueTwoNodesMayFailAfterAFullVoterWasDropped) {
   start_cluster(make_options(5));
   ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 1))));
