@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "fuse/calling_thread.h"
+#include "fuse/kernel_stack.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -39,6 +40,7 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
                                         const Attributes& attributes) {
   const bool is_directory = attributes.type == FileType::kDirectory;
   ThreadState& thread = obtain_thread(thread_id);
+  const bool follows_lookup = thread.names_since_getattr > 0;
   thread.add_lookup({name, attributes.inode});
   if (is_directory && thread.system_call && thread.system_call->is_rename()) {
     thread.rename_call = *thread.system_call;
@@ -47,10 +49,13 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
   const bool repeats_inode = thread.lookups.previous.inode == attributes.inode &&
                              !thread.lookups.previous.precedes_getattr;
   std::optional<SystemCall> retried_call;
+  // The destination of a rename onto itself repeats a name, and so does the walk of a stale dentry.
+  bool may_be_intermediate = false;
   if (is_directory && thread.retry &&
       (thread.retry->name == name.name ||
-       (thread.lookups.last.is_second_name && thread.retry->system_call.may_delete_directory()))) {
+       (follows_lookup && thread.retry->system_call.may_delete_directory()))) {
     retried_call = thread.retry->system_call;
+    may_be_intermediate = thread.retry->name != name.name && !thread.lookups.last.is_second_name;
   }
   // A directory that was found under its old name in an earlier call needs no alias.
   const bool may_repeat_source =
@@ -59,6 +64,9 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
   // All threads outside the mount's PID namespace have the id 0, so their order shows nothing.
   const bool is_second_name = thread.lookups.last.is_second_name && thread_id != 0;
   const SystemCall call(co_await read_system_call(thread_id));
+  if (may_be_intermediate && call.is_known() &&
+      KernelStack(read_kernel_stack(thread_id)).is_path_walk())
+    co_return false;
   const bool is_rename = call.is_decoded() ? call.is_rename() : is_second_name;
   co_return call == retried_call || (may_repeat_source && is_rename);
 }

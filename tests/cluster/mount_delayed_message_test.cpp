@@ -35,12 +35,15 @@ class MountDelayedMessageTest : public MountSemanticsTest {
     MountSemanticsTest::TearDown();
   }
 
+  static std::string format_delay_name(size_t body_length) {
+    return fmt::format("delay-{}", sizeof(fuse_out_header) + body_length);
+  }
+
   // Delays the first message of `call` with a body of `body_length` bytes, until the file "delayed"
   // is removed.
   [[nodiscard]] std::future<void> start_delayed_call(size_t body_length,
                                                      const std::function<void()>& call) const {
-    EXPECT_TRUE(
-        open_file(fmt::format("delay-{}", sizeof(fuse_out_header) + body_length)).is_open());
+    EXPECT_TRUE(open_file(format_delay_name(body_length)).is_open());
     auto completion = std::async(std::launch::async, call);
     EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("delayed")); }));
     return completion;
@@ -248,6 +251,25 @@ TEST_F(MountDelayedMessageTest, KnownIssueLockCallAfterARemoteWriteKeepsAPinnedP
     EXPECT_EQ(lock_range(open_file("a/wip/frame"), F_SETLK, F_RDLCK), 0);
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "new"), "content");
+}
+
+// The lookup of the moved directory uses the kernel's only repetition of the call. Each later
+// lookup finds another directory.
+TEST_F(MountDelayedMessageTest, RepeatedRenameOntoItselfIsNotStale) {
+  ASSERT_TRUE(run_script("mkdir -p a/parent/name; mv b/parent/name b/name"));
+  const FileDescriptor root = open_file("a", O_PATH);
+  const auto completion = start_delayed_call(sizeof(fuse_entry_out), [&] {
+    EXPECT_EQ(get_error_number(renameat(root.get_value(), "name", root.get_value(), "name")), 0);
+  });
+  const std::string delay_name = format_delay_name(sizeof(fuse_entry_out));
+  while (completion.wait_for(1ms) != std::future_status::ready) {
+    if (!std::filesystem::exists(get_path("delayed"))) continue;
+    EXPECT_TRUE(run_script("mkdir b/next; mv -T b/next b/name"));
+    EXPECT_TRUE(open_file(delay_name).is_open());
+    std::filesystem::remove(get_path("delayed"));
+  }
+  std::filesystem::remove(get_path(delay_name));
+  std::filesystem::remove(get_path("delayed"));
 }
 
 // The checks are expected to fail, because the kernel refuses by two lookups and sends no rename.
