@@ -37,6 +37,20 @@ TEST_F(MountKnownIssueTest, LockOfASeparateFileRefreshesAnOpenFile) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_file_text(file), "new"), "\"old\"");
 }
 
+TEST_F(MountKnownIssueTest, UnlockOfASeparateFileCommitsMappedStores) {
+  const FileDescriptor remote_file = open_file("b/data", O_RDWR | O_CREAT | O_DIRECT);
+  ASSERT_TRUE(write_file_text(remote_file, "old"));
+  const FileDescriptor file = open_file("a/data");
+  const SharedMapping mapping(file, 3);
+  const FileDescriptor lock_file = open_file("a/lock");
+  ASSERT_EQ(flock(lock_file.get_value(), LOCK_EX), 0);
+  mapping.store_text(0, "new");
+  ASSERT_EQ(flock(lock_file.get_value(), LOCK_UN), 0);
+  const std::string content = read_file_text(remote_file);
+  if (content == "new") GTEST_SKIP() << "the page was written back, as by another process's sync";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "new"), "\"old\"");
+}
+
 TEST_F(MountKnownIssueTest, MountFollowsADirectoryWhoseOldNameIsReusedAtOnce) {
   ASSERT_TRUE(run_script("mkdir -p b/{shot/cache,other}; mount -t tmpfs tmpfs a/shot/cache"));
   ASSERT_EQ(renameat2(AT_FDCWD, get_path("b/shot").c_str(), AT_FDCWD, get_path("b/other").c_str(),
