@@ -58,12 +58,9 @@ Task<Result<std::optional<FileLock>>> InodeLocks::set_lock(const OpenFile* file,
                                                            LockGrantHandler on_grant) {
   const Semaphore::Permit permit = co_await mutex_.acquire();
   const bool acquires = lock.type != LockType::kUnlock;
-  const auto is_exclusive = [](const HeldRange& range) {
-    return range.lock.type == LockType::kExclusive;
-  };
-  if (std::ranges::none_of(ranges_, is_exclusive)) exclusive_lock_time_ = get_loop().get_time();
+  const HeldRange change{.lock = lock, .file = file, .request_time = get_loop().get_time()};
   // Recorded first, because a request that is cancelled may still take effect.
-  if (acquires) ranges_.push_back({lock, file});
+  if (acquires) ranges_.push_back(change);
   auto conflict = co_await send_change(lock);
   const bool is_applied = conflict && !*conflict;
   Status status;
@@ -76,7 +73,7 @@ Task<Result<std::optional<FileLock>>> InodeLocks::set_lock(const OpenFile* file,
     co_await undo_grant(file, lock);
     co_return make_error(std::move(status.error()));
   }
-  if (is_applied) apply_change({lock, file});
+  if (is_applied) apply_change(change);
   co_return conflict;
 }
 
@@ -189,13 +186,15 @@ Task<> InodeLocks::undo_grant(const OpenFile* file, FileLock lock) {
 Task<Result<std::optional<FileLock>>> InodeLocks::send_change(FileLock lock) {
   co_await inode_.get_write_buffer().flush_segments();
   Session& session = inode_.get_session();
-  const auto ends_exclusive_lock = [&](const HeldRange& range) {
-    return range.lock.type == LockType::kExclusive && lock.type != LockType::kExclusive &&
-           has_same_owner(range.lock, lock) && has_common_byte(range.lock, lock);
-  };
-  // The lock may protect other files.
-  if (std::ranges::any_of(ranges_, ends_exclusive_lock))
-    co_await session.flush_writes_since(exclusive_lock_time_);
+  // A lock that is released or downgraded may have protected other files.
+  TimePoint lock_time = TimePoint::max();
+  for (const HeldRange& range : ranges_) {
+    if (lock.type != LockType::kExclusive && lock.type != range.lock.type &&
+        has_same_owner(range.lock, lock) && has_common_byte(range.lock, lock)) {
+      lock_time = std::min(lock_time, range.request_time);
+    }
+  }
+  if (lock_time != TimePoint::max()) co_await session.flush_writes_since(lock_time);
   lock.session = session.get_id();
   co_return co_await session.call(SetLockRequest{.inode = inode_.get_id(), .lock = lock});
 }
@@ -212,6 +211,7 @@ void InodeLocks::apply_change(HeldRange change) {
         part.is_abandoned == change.is_abandoned) {
       change.lock.first_byte = std::min(change.lock.first_byte, first_byte);
       change.lock.last_byte = std::max(change.lock.last_byte, last_byte);
+      change.request_time = std::min(change.request_time, part.request_time);
       return;
     }
     part.lock.first_byte = first_byte;
@@ -224,6 +224,8 @@ void InodeLocks::apply_change(HeldRange change) {
       result.push_back(range);
       continue;
     }
+    if (has_common_byte(held, requested))
+      change.request_time = std::min(change.request_time, range.request_time);
     if (held.first_byte < requested.first_byte) {
       keep_part(range, held.first_byte, std::min(held.last_byte, requested.first_byte - 1));
     }

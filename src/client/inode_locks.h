@@ -73,6 +73,8 @@ class InodeLocks {
     const OpenFile* file = nullptr;
     // Its release has not succeeded yet.
     bool is_abandoned = false;
+    // None of its bytes has been locked without interruption since before this time.
+    TimePoint request_time = TimePoint::min();
   };
   using RangePredicate = std::function<bool(const HeldRange&)>;
 
@@ -90,8 +92,6 @@ class InodeLocks {
   OpenInode& inode_;
   // Those of one owner and family are disjoint, apart from a request without a reply.
   std::vector<HeldRange> ranges_;
-  // No exclusive lock in ranges_ was requested before this time.
-  TimePoint exclusive_lock_time_;
   boost::intrusive::list<QueuedRequest> queue_;
   bool is_repeating_release_ = false;
   Semaphore mutex_{1};
