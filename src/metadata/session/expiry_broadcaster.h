@@ -1,10 +1,15 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
-#include "metadata/session/session_registry.h"
+#include "metadata/session/messages.h"
 #include "runtime/concurrency_limit.h"
+
+namespace reelfs::metadata {
+class LeaderContext;
+}
 
 namespace reelfs::metadata::session {
 
@@ -12,11 +17,12 @@ namespace reelfs::metadata::session {
 // leader, a new shard and a lost message all need only one more message.
 class ExpiryBroadcaster {
  public:
-  ExpiryBroadcaster(LeaderContext& leader, const SessionRegistry& registry)
-      : leader_(leader), registry_(registry) {}
+  explicit ExpiryBroadcaster(LeaderContext& leader) : leader_(leader) {}
 
-  // Runs for the whole term.
-  Task<> run_broadcasts();
+  // Runs for the whole term. The result of `get_version` changes with that of `list_sessions`, and
+  // is 0 while there is nothing to send.
+  Task<> run_broadcasts(ShardId home_shard, std::function<uint64_t()> get_version,
+                        std::function<IntervalSet()> list_sessions);
 
  private:
   struct Recipient {
@@ -28,7 +34,6 @@ class ExpiryBroadcaster {
                        uint64_t version, Semaphore::Permit permit);
 
   LeaderContext& leader_;
-  const SessionRegistry& registry_;
   // Indexed by shard id.
   std::vector<Recipient> recipients_;
   Semaphore call_slots_{kNodeCallConcurrency};
