@@ -15,4 +15,4 @@
 - **Test:** `IsolatedFoundingVoterTest.KnownIssueElectsLeaderIfIsolatedDuringShardCreation`, in which a forced recovery then restores a healthy cluster.
   `ElectsLeaderIfIsolatedAfterShardCreation` starts the partition 2 s later, and needs no recovery.
 
-Seed 9509106 of the same build also ends without leaders, there of two shards and the controller, and calls never return. It was not traced, so its cause may differ.
+Seed 9509106 of the same build also ends without leaders, there of two shards and the controller, and calls never return. Its [cause differs](bug-new-drain-keeps-failed-voter.md).
