@@ -165,6 +165,7 @@ Task<> Leader::run_planning() {
   tasks_.spawn_task(watch_chunk_moves());
   tasks_.spawn_task(handovers_.run_audits_forever());
   tasks_.spawn_task(watch_silent_nodes());
+  tasks_.spawn_task(watch_unreachable_nodes());
   tasks_.spawn_task(store_balanced_rates());
   tasks_.spawn_task(watch_latencies());
   tasks_.spawn_task(raise_feature_version());
@@ -372,6 +373,10 @@ Observation Leader::observe_cluster() const {
                           .slow_nodes = slow_nodes_.list_slow_nodes()};
   for (const NodeRecord& node : nodes_) {
     const Duration silence = get_loop().get_time() - node.report_time;
+    if (has_recent_report(node) && reachability_detector_.is_unreachable(node.status->node)) {
+      observation.add_node(nullptr, options_.dead_node_timeout);
+      continue;
+    }
     observation.add_node(has_recent_report(node) ? &*node.status : nullptr, silence);
     for (const auto& [disk, failure] : node.disk_failure_times)
       observation.nodes.back().disk_failure_durations[disk] =
@@ -443,6 +448,19 @@ Task<> Leader::watch_silent_nodes() {
     ++silent_nodes_version_;
     held_reports_.notify_all();
     co_await sleep_for(kMinimumSilentNodesLifetime);
+  }
+}
+
+Task<> Leader::watch_unreachable_nodes() {
+  reachability_detector_.inherit_dead_nodes(get_map());
+  while (true) {
+    co_await sleep_for(options_.report_interval);
+    if (get_map().feature_version < kFeatureVersion3) continue;
+    std::vector<NodeInfo> reporting_nodes = get_map().nodes;
+    std::erase_if(reporting_nodes, [&](const NodeInfo& node) {
+      return node.state == NodeState::kRemoved || !has_recent_report(nodes_[node.id.value]);
+    });
+    co_await reachability_detector_.probe_nodes(std::move(reporting_nodes));
   }
 }
 

@@ -17,6 +17,7 @@
 #include "controller/silent_nodes.h"
 #include "controller/slow_nodes.h"
 #include "controller/snapshot_coordinator.h"
+#include "controller/unreachable_nodes.h"
 #include "runtime/semaphore.h"
 #include "storage/leadership.h"
 #include "topology/shard_router.h"
@@ -114,6 +115,7 @@ class Leader {
   Task<> direct_shard_leaders();
   Task<> watch_chunk_moves();
   Task<> watch_silent_nodes();
+  Task<> watch_unreachable_nodes();
 
   std::shared_ptr<storage::Leadership> leadership_;
   ShardRouter& router_;
@@ -139,6 +141,7 @@ class Leader {
   // Indexed by NodeId.
   std::vector<NodeRecord> nodes_;
   SilentNodeDetector silence_detector_{options_.report_interval};
+  UnreachableNodeDetector reachability_detector_{router_, options_};
   WaitList silence_reported_;
   std::vector<NodeId> silent_nodes_;
   uint64_t silent_nodes_version_ = 0;

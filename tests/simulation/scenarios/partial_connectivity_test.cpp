@@ -105,6 +105,70 @@ TEST_F(PartialConnectivityTest, NodeWithoutAReplicaRelaysBetweenTwoGroups) {
   EXPECT_TRUE(simulator_.run_task(wait_for_result(result)));
 }
 
+class FirewalledNodeTest : public simulation::HandoverFixture {
+ protected:
+  static constexpr NodeId kNewNode{3};
+
+  // No other node has a connection to the new one when its firewall starts.
+  void add_firewalled_node() {
+    start_with_files(make_disk_options(3, 0, 10s));
+    ASSERT_TRUE(is_ok(cluster_->add_node()));
+    simulator_.get_network().block_new_connections(get_host(kNewNode.value));
+    simulator_.run_for(5s);
+    ASSERT_GT(count_held_groups({kNewNode}), 0);
+  }
+  NodeId get_controller_leader() { return collect_status().shards.back().leader.value(); }
+};
+
+TEST_F(FirewalledNodeTest, IsDeadUntilItAcceptsConnections) {
+  ASSERT_NO_FATAL_FAILURE(add_firewalled_node());
+  simulator_.run_for(40s);
+  ASSERT_EQ(count_held_groups({kNewNode}), 0);
+  const NodeId leader = get_controller_leader();
+  get_host(leader.value).kill_process();
+  simulator_.run_for(30s);
+  for (int index = 0; index < 10; ++index)
+    ASSERT_TRUE(is_ok(run_client(publish_file(fmt::format("/d{}/f", index), kChunkedFileSize))));
+  EXPECT_EQ(collect_status().map->nodes[kNewNode.value].state, NodeState::kDead);
+  // The killed node is the second. The new leader has not reactivated the first in between.
+  EXPECT_EQ(get_coverage("controller.node_dead"), 2);
+  cluster_->start_node(leader);
+  simulator_.get_network().heal_partitions();
+  simulator_.run_for(10s);
+  EXPECT_EQ(collect_status().map->nodes[kNewNode.value].state, NodeState::kActive);
+  expect_recovery();
+}
+
+TEST_F(FirewalledNodeTest, CanBeRemoved) {
+  ASSERT_NO_FATAL_FAILURE(add_firewalled_node());
+  const auto set_state = [&](NodeState state) {
+    return simulator_.run_task(
+        admin::set_node_state(cluster_->get_admin_connection(), kNewNode, state));
+  };
+  ASSERT_TRUE(is_ok(set_state(NodeState::kDraining)));
+  simulator_.run_for(60s);
+  ASSERT_TRUE(is_ok(set_state(NodeState::kRemoved)));
+  expect_recovery();
+}
+
+TEST_F(FirewalledNodeTest, NodeThatOnlyTheControllerCannotReachStaysActive) {
+  start_with_files(make_disk_options(5, 0, 10s));
+  const uint32_t leader = get_controller_leader().value;
+  simulator_.get_network().partition_hosts({&get_host(leader)}, {&get_host((leader + 1) % 5)});
+  simulator_.run_for(60s);
+  EXPECT_EQ(get_controller_leader().value, leader);
+  EXPECT_EQ(get_coverage("controller.node_dead"), 0);
+}
+
+// The check is expected to fail, because the probes use the connections that are already open.
+TEST_F(FirewalledNodeTest, KnownIssueIsDeadAlthoughOldConnectionsWork) {
+  start_with_files(make_disk_options(5, 0, 10s));
+  simulator_.run_for(10s);
+  simulator_.get_network().block_new_connections(get_host((get_controller_leader().value + 1) % 5));
+  simulator_.run_for(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_coverage("controller.node_dead"), 1), "node_dead");
+}
+
 using PartlyConnectedGatewayTest = simulation::HandoverFixture;
 
 // The last check is expected to fail, because a client's reads are not relayed. An NFS client
