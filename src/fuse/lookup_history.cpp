@@ -64,8 +64,8 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
   // All threads outside the mount's PID namespace have the id 0, so their order shows nothing.
   const bool is_second_name = thread.lookups.last.is_second_name && thread_id != 0;
   const SystemCall call(co_await read_system_call(thread_id));
-  if (may_be_intermediate && call.is_known() &&
-      KernelStack(read_kernel_stack(thread_id)).is_path_walk())
+  if (may_be_intermediate &&
+      !KernelStack(call.is_known() ? read_kernel_stack(thread_id) : "").is_lookup_outside_walk())
     co_return false;
   const bool is_rename = call.is_decoded() ? call.is_rename() : is_second_name;
   co_return call == retried_call || (may_repeat_source && is_rename);
