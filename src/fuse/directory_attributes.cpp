@@ -106,8 +106,10 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
   LookupHistory& lookups = request.get_state().lookups;
   const SystemCall call = co_await lookups.obtain_system_call(thread_id);
   if (call.may_keep_hidden_reference() &&
-      !request.get_state().relocator.is_walking_thread(thread_id))
-    request.record_hidden_reference(node);
+      !request.get_state().relocator.is_walking_thread(thread_id)) {
+    request.record_hidden_reference(
+        node, call.is_chdir() ? WatchKind::kWorkingDirectory : WatchKind::kOtherReference);
+  }
   if (const auto permissions = lookups.take_rename_permissions(thread_id, call, inode)) {
     set_permissions(known_attributes, *permissions);
     co_return known_attributes;

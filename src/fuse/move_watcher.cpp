@@ -19,33 +19,43 @@ constexpr size_t kMaximumUsersPerWatch = 8;
 
 }  // namespace
 
-void MoveWatcher::watch_directory(KernelNodeId id, const Credentials& credentials) {
-  if (current_watches_.size() >= kWatchesPerGeneration)
-    older_watches_ = std::exchange(current_watches_, {});
+void MoveWatcher::watch_directory(KernelNodeId id, const Credentials& credentials, WatchKind kind) {
+  Generations& generations = get_generations(kind);
+  const bool is_generation_full = generations.current.size() >= kWatchesPerGeneration;
+  if (is_generation_full) generations.older = std::exchange(generations.current, {});
   for (const KernelNodeId ancestor : state_.nodes.list_possible_ancestors(id)) {
-    if (auto older = older_watches_.extract(ancestor)) current_watches_.insert(std::move(older));
-    if (is_watched(ancestor, credentials.user)) continue;
-    Users& users = current_watches_[ancestor];
+    generations.current.insert(ancestor);
+    Users& users = watches_[ancestor];
+    if (is_watched(ancestor, credentials.user, kind)) continue;
     if (users.size() == kMaximumUsersPerWatch) users.pop_back();
     users.insert(users.begin(), credentials);
     start_checks(ancestor);
   }
+  if (is_generation_full) remove_unlisted_watches();
 }
 
-bool MoveWatcher::is_watched(KernelNodeId id, UserId user) const {
-  const auto watch = current_watches_.find(id);
-  return watch != current_watches_.end() &&
-         std::ranges::count(watch->second, user, &Credentials::user) > 0;
+bool MoveWatcher::is_watched(KernelNodeId id, UserId user, WatchKind kind) {
+  return get_generations(kind).current.contains(id) &&
+         std::ranges::count(watches_.at(id), user, &Credentials::user) > 0;
+}
+
+void MoveWatcher::remove_unlisted_watches() {
+  absl::erase_if(watches_, [this](const auto& watch) {
+    return std::ranges::none_of(generations_, [&](const Generations& generations) {
+      return generations.contains_node(watch.first);
+    });
+  });
 }
 
 Task<> MoveWatcher::renew_lease_periodically() {
   while (true) {
     co_await sleep_for(kIdleRenewalInterval);
-    for (auto* watches : {&current_watches_, &older_watches_}) {
-      absl::erase_if(*watches, [this](const auto& watch) {
-        return state_.nodes.find_node(watch.first) == nullptr;
-      });
+    for (Generations& generations : generations_) {
+      for (auto* ids : {&generations.current, &generations.older})
+        absl::erase_if(*ids,
+                       [this](KernelNodeId id) { return state_.nodes.find_node(id) == nullptr; });
     }
+    remove_unlisted_watches();
     if (state_.is_stopping || std::ranges::all_of(list_watched_nodes(), [](KernelNodeId id) {
           return id == kRootNode;
         })) {
@@ -59,17 +69,14 @@ Task<> MoveWatcher::renew_lease_periodically() {
 }
 
 const MoveWatcher::Users* MoveWatcher::find_credentials(KernelNodeId id) const {
-  for (const auto* watches : {&current_watches_, &older_watches_}) {
-    if (const auto watch = watches->find(id); watch != watches->end()) return &watch->second;
-  }
-  return nullptr;
+  const auto watch = watches_.find(id);
+  return watch == watches_.end() ? nullptr : &watch->second;
 }
 
 std::vector<KernelNodeId> MoveWatcher::list_watched_nodes() const {
   std::vector<KernelNodeId> ids;
-  for (const auto* watches : {&current_watches_, &older_watches_}) {
-    for (const auto& [id, credentials] : *watches) ids.push_back(id);
-  }
+  ids.reserve(watches_.size());
+  for (const auto& [id, credentials] : watches_) ids.push_back(id);
   return ids;
 }
 
@@ -120,8 +127,11 @@ Task<bool> MoveWatcher::check_location(KernelNodeId id) {
   const InodeId inode = directory->attributes.inode;
   const KernelName location = directory->location;
   const EntryName name{directory->parent_inode, location.name};
-  if (find_credentials(location.parent) == nullptr) {
-    for (const Credentials& credentials : users) watch_directory(location.parent, credentials);
+  for (const WatchKind kind : {WatchKind::kWorkingDirectory, WatchKind::kOtherReference}) {
+    const Generations& generations = get_generations(kind);
+    if (!generations.contains_node(id) || generations.contains_node(location.parent)) continue;
+    for (const Credentials& credentials : users)
+      watch_directory(location.parent, credentials, kind);
   }
   // As in a local file system, a working directory follows a move that its users cannot look up.
   if (std::ranges::count(users, kRootUser, &Credentials::user) == 0)

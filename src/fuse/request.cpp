@@ -200,11 +200,11 @@ void Request::try_reply_with_last_attributes(KernelNodeId id) {
   fuse_reply_attr(take_handle(), node.last_attributes.get(), /*attr_timeout=*/0);
 }
 
-void Request::record_hidden_reference(KernelNodeId id) const {
+void Request::record_hidden_reference(KernelNodeId id, WatchKind kind) const {
   state_.nodes.mark_hidden_reference(id);
   if (state_.nodes.get_node(id).directory &&
-      !state_.move_watcher.is_watched(id, get_primary_credentials().user)) {
-    state_.move_watcher.watch_directory(id, read_credentials());
+      !state_.move_watcher.is_watched(id, get_primary_credentials().user, kind)) {
+    state_.move_watcher.watch_directory(id, read_credentials(), kind);
   }
 }
 

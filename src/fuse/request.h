@@ -53,7 +53,7 @@ class Request {
 
   // Records that the caller may keep the node `id` in use without a FUSE handle, and watches a
   // directory for moves.
-  void record_hidden_reference(KernelNodeId id) const;
+  void record_hidden_reference(KernelNodeId id, WatchKind kind = WatchKind::kOtherReference) const;
   // Makes the reply to this lookup call record_hidden_reference for its node.
   void expect_hidden_reference(bool may_be_mount_point) {
     expects_hidden_reference_ = true;

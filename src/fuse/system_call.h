@@ -22,6 +22,7 @@ class SystemCall {
   [[nodiscard]] bool is_decoded() const { return number_ >= 0; }
   [[nodiscard]] bool is_rename() const;
   [[nodiscard]] bool is_stat() const;
+  [[nodiscard]] bool is_chdir() const;
   // True for an open with O_CREAT and O_EXCL.
   [[nodiscard]] bool creates_exclusively() const;
   [[nodiscard]] bool may_create_file() const;
@@ -62,7 +63,6 @@ class SystemCall {
 
   void decode_arguments(int64_t number, const Arguments& arguments);
   [[nodiscard]] bool is_access() const;
-  [[nodiscard]] bool is_chdir() const;
   [[nodiscard]] bool is_plain_lookup() const;
 
   std::string description_;

@@ -102,6 +102,68 @@ TEST_F(MovedDirectoryTest, CallerOutsideTheDaemonsPidNamespaceFollowsTheMove) {
   )sh") + kMovedShotScript));
 }
 
+// tar opens each directory with O_PATH to set its mode.
+TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsAfterManyPathDescriptors) {
+  EXPECT_TRUE(run_script(fmt::format("open_flags={}", O_PATH) + R"sh(
+    a=$PWD/a b=$PWD/b
+    mkdir -p "$b"/{wip/shot,final,archive}
+    cd "$a"/wip/shot
+    seq -f "$a/archive/%g" 2100 | xargs -d '\n' -n 300 -P 7 perl -e '
+      $flags = shift;
+      mkdir($_) && sysopen(F, $_, $flags) or die $! for @ARGV' $open_flags
+    mv "$b"/wip/shot "$b"/final
+    for _ in $(seq 300); do
+      test "$(readlink /proc/self/cwd)" = "$a"/final/shot && exit
+      sleep 0.1
+    done
+    false
+  )sh"));
+}
+
+// The daemon of mount `c` is in a user namespace, so it may not read the stacks of its callers.
+class UnreadableStackTest : public MountSemanticsTest {
+ protected:
+  [[nodiscard]] Outcome run_with_mount(const std::string& script) const {
+    return run_script(R"sh(unshare --map-root-user --mount bash -ex <<'SCRIPT'
+      mkdir c
+      REELFS_DELAY_DIRECTORY=$PWD LD_PRELOAD=)sh" DELAYED_MESSAGE_LIBRARY R"sh( \
+        reelfs mount --config cluster/client.toml c </dev/null
+      trap 'rm -f delay-* delayed; umount -l c' EXIT
+    )sh" + script + "\nSCRIPT");
+  }
+};
+
+// The moved `show` makes the kernel repeat the call, which then looks up the replaced `out` twice.
+TEST_F(UnreadableStackTest, RepeatedRenameIntoAReplacedParentKeepsInnerMounts) {
+  EXPECT_TRUE(run_with_mount(R"sh(
+    mkdir -p c/{work/cache,active/show/out,archive} b/next bind_source
+    touch bind_source/marker
+    mount --bind bind_source c/work/cache
+    mv b/active/show b/archive; mv -T b/next b/archive/show/out
+    perl -e 'rename("c/work", "c/archive/show/out/work") or die $!'
+    test -e c/archive/show/out/work/cache/marker
+  )sh"));
+}
+
+// The check is expected to fail: only the stack tells the destination from a step of the path walk.
+TEST_F(UnreadableStackTest, KnownIssueRepeatedRenameOntoItselfIsNotStale) {
+  ASSERT_TRUE(run_with_mount(
+      fmt::format("reply_length={}", sizeof(fuse_out_header) + sizeof(fuse_entry_out)) + R"sh(
+    mkdir -p c/parent/name; mv b/parent/name b/name
+    touch delay-$reply_length
+    perl -e 'rename("c/name", "c/name") or print $! + 0' >error_number &
+    while kill -0 $! 2>/dev/null; do
+      test -e delayed || { sleep 0.01; continue; }
+      mkdir b/next; mv -T b/next b/name
+      touch delay-$reply_length; rm delayed
+    done
+    wait $!
+  )sh"));
+  const std::string error_number = read_file_text(open_file("error_number", O_RDONLY));
+  if (error_number.empty()) GTEST_SKIP() << "a background lookup has consumed the delay";
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_number, std::to_string(ESTALE)), "error_number");
+}
+
 class TemporaryNameTest : public MountSemanticsTest {
  protected:
   // The Perl code `call` looks up the new path of a directory that the script has open. While each
