@@ -5,6 +5,7 @@
 #include "client/open_inode.h"
 #include "protocol/export_operations.h"
 #include "runtime/test_hooks.h"
+#include "runtime/wait_for_all.h"
 
 namespace reelfs::client {
 namespace {
@@ -47,8 +48,11 @@ Task<std::vector<std::shared_ptr<OpenInode>>> Session::flush_writes_since(TimePo
     if (inode->get_write_buffer().may_have_writes_since(time))
       inodes.push_back(inode->shared_from_this());
   }
-  for (const auto& inode : inodes) inode->get_write_buffer().start_flush();
-  for (const auto& inode : inodes) co_await inode->get_write_buffer().flush_segments();
+  // A flush that started after another had ended would also wait for the writes in between.
+  std::vector<Task<>> flushes;
+  flushes.reserve(inodes.size());
+  for (const auto& inode : inodes) flushes.push_back(inode->get_write_buffer().flush_segments());
+  co_await wait_for_all(std::move(flushes));
   co_return inodes;
 }
 

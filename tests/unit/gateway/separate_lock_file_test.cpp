@@ -76,5 +76,20 @@ TEST_F(SeparateLockFileTest, ReleaseDoesNotWaitForAWriteFromBeforeItsRangeWasLoc
   EXPECT_TRUE(is_record_committed());
 }
 
+TEST_F(SeparateLockFileTest, ReleaseDoesNotWaitForWritesThatFollowItsCall) {
+  const std::array files{data_file_, &create_file("other")};
+  const auto write_files = [&](uint64_t offset) {
+    for (client::OpenFile* file : files)
+      EXPECT_TRUE(is_ok(run_client(file->write_at(offset, Bytes(std::string("x"))))));
+  };
+  set_lock(LockType::kExclusive);
+  write_files(0);
+  const auto release = start_on_loop(client_->process.get_main_loop(), lock_file_->close_file());
+  write_files(1);
+  ASSERT_TRUE(is_ok(simulator_.run_task(release.get_value())));
+  for (client::OpenFile* file : files)
+    EXPECT_EQ(run_client(session_->call(GetAttributesRequest{file->get_inode()})).value().size, 1);
+}
+
 }  // namespace
 }  // namespace reelfs::gateway
