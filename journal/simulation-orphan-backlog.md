@@ -13,8 +13,7 @@ The seed draws `orphan_batch_size = 4`; servers use 1,048,576. A shard then recl
 **Wrong guesses.** The retention of replaced chunks (f297c273, 4c5ceff9), and an encoder that repeats its rewrites.
 After the first check, at 173 s, no rewrite commits and `ReplacedChunkReleaser` releases nothing.
 
-**Fix.** The 10 minutes are the encoder's limit, but also applied to a reclaimer that the seed had slowed down. If the seed has reduced `orphan_batch_size`, and all unreferenced chunks
-belong to inodes that no longer exist, the limit is now 30 minutes. Seed 9501730 passes at 1,092 s.
+**Fix.** None, so the seed still fails. The 10 minutes could start when the orphans are gone, but the check would then need its own limit for a reclaimer that stalls.
 
-The other limits are unchanged: 2 minutes for each chunk, 10 for any chunk of an existing file, and 10 for everything with the servers' batch size.
-The inodes are looked up only after 10 minutes, so the change affects no seed that passed before.
+**Reverted attempt** (e3f05e96). It allowed 30 minutes if the seed had reduced `orphan_batch_size` and all unreferenced chunks belonged to removed inodes.
+The seed passed, but a raised limit is not as strict.

@@ -7,6 +7,7 @@ namespace reelfs::nfs_client {
 namespace {
 
 constexpr Duration kReconnectDelay = 50ms;
+constexpr Duration kMaximumSilenceTimeout = 16s;
 
 }  // namespace
 
@@ -67,7 +68,7 @@ void RpcClient::accept_record(Bytes record) {
 // Returns with a reply or without a connection.
 Task<> RpcClient::wait_for_reply(Duration& silence_timeout) {
   if (co_await events_.wait_for(silence_timeout)) co_return;
-  silence_timeout = std::min(2 * silence_timeout, options_.maximum_silence_timeout);
+  silence_timeout = std::min(2 * silence_timeout, kMaximumSilenceTimeout);
   connection_.reset();
 }
 

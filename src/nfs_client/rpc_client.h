@@ -22,8 +22,6 @@ struct Options {
   // If false, a closed or silent connection fails the call with kUnavailable, after which the
   // session is unusable.
   bool should_resend = true;
-  // The limit for the doubling of silence_timeout.
-  Duration maximum_silence_timeout = 16s;
 };
 
 // Calls COMPOUND on its own connection, one call at a time. Like a hard mount it never gives up: it

@@ -5,7 +5,6 @@
 #include "chunk/garbage_query.h"
 #include "chunk/messages.h"
 #include "chunk/peers.h"
-#include "metadata/messages.h"
 
 namespace reelfs::simulation {
 namespace {
@@ -58,18 +57,6 @@ Task<Result<ChunkHolders>> list_unreferenced_chunks(rpc::Endpoint& endpoint,
   co_return garbage;
 }
 
-Task<bool> are_inodes_removed(rpc::Endpoint& endpoint, const ClusterMap& map,
-                              const std::vector<InodeId>& inodes) {
-  const ClusterMapHolder map_holder(std::make_shared<const ClusterMap>(map));
-  ShardRouter router(endpoint, map_holder, NodeId(map.nodes.size()));
-  for (const InodeId inode : inodes) {
-    const metadata::ReadInodesRequest request{{inode}};
-    const auto attributes = co_await router.call_leader(get_home_shard(inode), request);
-    if (!attributes || attributes->front()) co_return false;
-  }
-  co_return true;
-}
-
 }  // namespace
 
 GarbageCheck::GarbageCheck(SimulatedCluster& cluster)
@@ -78,26 +65,14 @@ GarbageCheck::GarbageCheck(SimulatedCluster& cluster)
       endpoint_(process_.create_object<rpc::Endpoint>(process_.get_network(),
                                                       rpc::Endpoint::Options())) {}
 
-bool GarbageCheck::is_garbage_of_removed_files() {
-  return !garbage_inodes_.empty() &&
-         cluster_.get_simulator().run_task(
-             process_.get_main_loop(),
-             are_inodes_removed(endpoint_, cluster_.get_admin_connection().get_map(),
-                                garbage_inodes_));
-}
-
 Status GarbageCheck::check_chunks_are_referenced() {
-  garbage_inodes_.clear();
   ASSIGN_OR_RETURN(const admin::ClusterStatus status, cluster_.collect_status());
   Simulator& simulator = cluster_.get_simulator();
   ASSIGN_OR_RETURN(
       const ChunkHolders garbage,
       simulator.run_task(process_.get_main_loop(), list_unreferenced_chunks(endpoint_, status)));
   if (garbage.empty()) return {};
-  for (const auto& [id, holder] : garbage) {
-    discovery_times_.try_emplace(id, simulator.get_time());
-    garbage_inodes_.push_back(id.inode);
-  }
+  for (const auto& [id, holder] : garbage) discovery_times_.try_emplace(id, simulator.get_time());
   const auto& [id, holder] = *std::ranges::min_element(
       garbage, {}, [this](const auto& chunk) { return discovery_times_.at(chunk.first); });
   oldest_discovery_time_ = discovery_times_.at(id);

@@ -13,16 +13,12 @@ class GarbageCheck {
   Status check_chunks_are_referenced();
   // When a check first found the oldest unreferenced chunk that may still be stored.
   [[nodiscard]] Duration get_oldest_discovery_time() const { return oldest_discovery_time_; }
-  // True if the last check found unreferenced chunks, and none of their inodes exists.
-  bool is_garbage_of_removed_files();
 
  private:
   SimulatedCluster& cluster_;
   SimulatedProcess& process_;
   rpc::Endpoint& endpoint_;
   std::map<chunk::ChunkId, Duration> discovery_times_;
-  // Of the unreferenced chunks of the last check.
-  std::vector<InodeId> garbage_inodes_;
   Duration oldest_discovery_time_ = cluster_.get_simulator().get_time();
 };
 

@@ -29,15 +29,10 @@ constexpr size_t kWorkloadClientCount = 3;
 constexpr Duration kProgressTimeout = 5min;
 // A call that waits for the end of such a fault exceeds its timeout.
 constexpr Duration kLastingFaultDuration = checker::CheckOptions().call_timeout + 5s;
-// An NFS call may have to finish one wait that began in an outage, and one for a failed node. A
-// lower value would add a resend within the timeout of a call that meets no outage.
-constexpr Duration kMaximumNfsSilenceTimeout = checker::CheckOptions().call_timeout / 2;
 // For each unreferenced chunk.
 constexpr Duration kReclamationTimeout = 2min;
 // The background encoder releases further chunks until it has converted its backlog.
 constexpr Duration kEncodingTimeout = 10min;
-// Likewise the reclaimer of removed files, if the seed has reduced orphan_batch_size.
-constexpr Duration kOrphanBacklogTimeout = 30min;
 // With a seed that is a multiple of this, the clients are limited to an export.
 constexpr uint64_t kConfinedSeedPeriod = 4;
 constexpr const char* kExportPath = "/export";
@@ -165,21 +160,12 @@ class Scenario {
 
   Status wait_for_reclamation(FaultInjector& injector) {
     GarbageCheck check(cluster_);
-    const Duration start_time = simulator_.get_time();
-    // With a tiny batch, a shard reclaims only about two removed files per second.
-    const bool has_reduced_orphan_batch =
-        cluster_.get_node_options().metadata.sessions.orphan_batch_size <
-        metadata::session::Options().orphan_batch_size;
+    const Duration encoding_deadline = simulator_.get_time() + kEncodingTimeout;
     while (true) {
       Status status = check.check_chunks_are_referenced();
-      if (status) return status;
-      const bool has_orphan_backlog = has_reduced_orphan_batch &&
-                                      simulator_.get_time() >= start_time + kEncodingTimeout &&
-                                      check.is_garbage_of_removed_files();
       const Duration deadline =
-          std::min(start_time + (has_orphan_backlog ? kOrphanBacklogTimeout : kEncodingTimeout),
-                   check.get_oldest_discovery_time() + kReclamationTimeout);
-      if (simulator_.get_time() >= deadline) return status;
+          std::min(encoding_deadline, check.get_oldest_discovery_time() + kReclamationTimeout);
+      if (status || simulator_.get_time() >= deadline) return status;
       simulator_.run_for(5s);
       RETURN_IF_ERROR(injector.wait_until_healthy());
     }
@@ -226,7 +212,7 @@ class Scenario {
       addresses.push_back(cluster_.get_address(node));
     }
     worker.enable_nfs(process.create_object<SimulatedRecordNetwork>(process.get_network()),
-                      std::move(addresses), kMaximumNfsSilenceTimeout);
+                      std::move(addresses));
   }
 
   Status start_workloads() {

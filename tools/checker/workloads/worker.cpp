@@ -4,13 +4,11 @@
 
 namespace reelfs::checker {
 
-void Worker::enable_nfs(RecordNetwork& network, std::vector<std::string> addresses,
-                        Duration maximum_silence_timeout) {
+void Worker::enable_nfs(RecordNetwork& network, std::vector<std::string> addresses) {
   nfs_network_ = &network;
   // A short timeout makes copies of a request race.
   nfs_options_ = {std::move(addresses), get_credentials().user, get_credentials().group,
                   random_.choose_value<Duration>({5ms, 250ms, 2s})};
-  nfs_options_.maximum_silence_timeout = maximum_silence_timeout;
 }
 
 Task<Status> Worker::open_session() {

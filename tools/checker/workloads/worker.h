@@ -40,8 +40,7 @@ class Worker {
         mount_(std::move(mount)) {}
 
   // Gives the worker an NFS session beside its own, for the calls that NFS can express.
-  void enable_nfs(RecordNetwork& network, std::vector<std::string> addresses,
-                  Duration maximum_silence_timeout = nfs_client::Options().maximum_silence_timeout);
+  void enable_nfs(RecordNetwork& network, std::vector<std::string> addresses);
   // Replaces the sessions.
   Task<Status> open_session();
   Task<Status> close_session();
