@@ -22,6 +22,12 @@ Status check_node_options(const NodeOptions& options) {
 }
 
 Status check_membership(const ClusterMap& map, const NodeOptions& options) {
+  if (map.feature_version > kNewestFeatureVersion) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the cluster has feature version {}, but this release supports up to {}; "
+                      "install a newer release",
+                      map.feature_version, kNewestFeatureVersion);
+  }
   if (map.cluster_id != options.cluster_id) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the map is that of cluster {}, not of cluster {}", map.cluster_id,

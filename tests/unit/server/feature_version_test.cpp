@@ -86,5 +86,15 @@ TEST_F(RemovedOldNodeTest, IsRevokedIfItReturns) {
   EXPECT_THAT(collect_status().map->revocations, testing::ElementsAre(Revocation{"node-3"}));
 }
 
+TEST(CheckMembershipTest, RefusesNewerFeatureVersion) {
+  ClusterMap map;
+  map.nodes.emplace_back();
+  map.feature_version = kNewestFeatureVersion;
+  ASSERT_TRUE(is_ok(check_membership(map, {.cluster_id = map.cluster_id})));
+  map.feature_version = kNewestFeatureVersion.get_next();
+  EXPECT_TRUE(has_error(check_membership(map, {.cluster_id = map.cluster_id}),
+                        ErrorCode::kInvalidArgument));
+}
+
 }  // namespace
 }  // namespace reelfs::server
