@@ -62,9 +62,23 @@ bool is_punched_chunk(File& file, const LocatedChunk& entry) {
   return false;
 }
 
+// True if the index has an intact copy of the chunk, and the copy `entry` is damaged or punched.
+bool would_replace_intact_copy(SegmentFiles& files, const LocatedChunk& entry, ChunkIndex& index) {
+  const auto is_intact = [&](const ChunkLocation& location) {
+    const Result<std::shared_ptr<File>> file = files.open_segment(location.segment);
+    return file && read_verified_range(**file, location, 0, location.size);
+  };
+  const auto current = index.find_location(entry.chunk).value_or(std::nullopt);
+  return current && !is_intact(entry.location) && is_intact(*current);
+}
+
 // The header of a batch still lists the chunks that have been punched. The disk would otherwise
 // count as holding them if it rejoins their group.
-Status replay_batch(File& file, SegmentId segment, const StoredBatch& batch, ChunkIndex& index) {
+Status replay_batch(SegmentFiles& files, File& file, SegmentId segment, StoredBatch batch,
+                    ChunkIndex& index) {
+  std::erase_if(batch.chunks, [&](const LocatedChunk& entry) {
+    return would_replace_intact_copy(files, entry, index);
+  });
   RETURN_IF_ERROR(index.add_batch(segment, batch));
   std::vector<ChunkReference> deleted_chunks;
   for (const LocatedChunk& entry : batch.chunks) {
@@ -127,11 +141,12 @@ class BatchScan {
   RangeVisitor visit_unread_range_;
 };
 
-Status replay_segment(File& file, SegmentId segment, ChunkIndex& index, ScrubLog& scrub_log) {
+Status replay_segment(SegmentFiles& files, File& file, SegmentId segment, ChunkIndex& index,
+                      ScrubLog& scrub_log) {
   BatchScan scan(file, {segment, index.get_segment(segment).size}, scrub_log,
                  [&](const UnreadRange& range) { return index.set_range_unread(range, true); });
   return scan.visit_batches(
-      [&](const StoredBatch& batch) { return replay_batch(file, segment, batch, index); });
+      [&](const StoredBatch& batch) { return replay_batch(files, file, segment, batch, index); });
 }
 
 // Returns false if the segment has no header file that fits it. That file is written after the last
@@ -144,7 +159,7 @@ Result<bool> replay_header_file(SegmentFiles& files, File& file, SegmentId segme
   record_coverage("chunk.header_file_replayed");
   for (const StoredBatch& batch : *batches) {
     if (batch.end_offset > index.get_segment(segment).size)
-      RETURN_IF_ERROR(replay_batch(file, segment, batch, index));
+      RETURN_IF_ERROR(replay_batch(files, file, segment, batch, index));
   }
   return true;
 }
@@ -228,7 +243,7 @@ Result<SegmentId> recover_segments(SegmentFiles& files, ChunkIndex& index, Scrub
     if (index.get_segment(segment).is_sealed) continue;
     ASSIGN_OR_RETURN(const std::shared_ptr<File> file, files.open_segment(segment));
     ASSIGN_OR_RETURN(const bool is_replayed, replay_header_file(files, *file, segment, index));
-    if (!is_replayed) RETURN_IF_ERROR(replay_segment(*file, segment, index, scrub_log));
+    if (!is_replayed) RETURN_IF_ERROR(replay_segment(files, *file, segment, index, scrub_log));
     RETURN_IF_ERROR(index.seal_segment(segment));
   }
   return used_ids.empty() ? SegmentId(1) : used_ids.rbegin()->get_next();

@@ -32,6 +32,14 @@ class ChunkStoreTest : public SimulatedTest {
     host_.cut_power(fate);
     start_store();
   }
+  void restart_without_index() {
+    const auto batch = index_store_->create_batch();
+    batch->erase_range(std::string(1, kIndexKeyPrefix), std::string(1, kIndexKeyPrefix + 1));
+    ASSERT_TRUE(is_ok(batch->commit_writes()));
+    ASSERT_TRUE(is_ok(index_store_->flush_to_disk()));
+    host_.kill_process();
+    start_store();
+  }
 
   SimulatedLoop& get_store_loop() { return host_.get_latest_process().get_main_loop(); }
   template <typename T>
@@ -507,15 +515,27 @@ TEST_F(ChunkStoreTest, RebuiltIndexOmitsPunchedFragmentsAndKeepsThoseOfZeros) {
   }
   const std::vector<ChunkReference> expected = keep_every_nth(fragments, 2);
   ASSERT_TRUE(is_ok(run_task(store_->reclaim_segments())));
-  const auto batch = index_store_->create_batch();
-  batch->erase_range(std::string(1, kIndexKeyPrefix), std::string(1, kIndexKeyPrefix + 1));
-  ASSERT_TRUE(is_ok(batch->commit_writes()));
-  ASSERT_TRUE(is_ok(index_store_->flush_to_disk()));
-  host_.kill_process();
-  start_store();
+  ASSERT_NO_FATAL_FAILURE(restart_without_index());
   EXPECT_EQ(store_->get_usage().chunk_count, expected.size());
   for (const ChunkReference& fragment : expected)
     EXPECT_EQ(run_task(store_->verify_chunk(fragment)), CopyState::kIntact);
+}
+
+TEST_F(ChunkStoreTest, RebuiltIndexPrefersTheIntactOneOfTwoCopies) {
+  for (const size_t damaged_index : {0, 1}) {
+    const ChunkReference chunk = make_chunk(9000);
+    std::vector<std::string> paths;
+    for (int count = 0; count < 2; ++count) {
+      ASSERT_TRUE(is_ok(run_task(write_content(chunk))));
+      // Recovery always verifies the last batch of a segment.
+      write_chunks(1, 10);
+      paths.push_back(list_segment_paths(disk_).back());
+      restart_after_power_loss();
+    }
+    ASSERT_TRUE(disk_.corrupt_byte(paths[damaged_index], 5000));
+    ASSERT_NO_FATAL_FAILURE(restart_without_index());
+    expect_intact({chunk});
+  }
 }
 
 TEST_F(ChunkStoreTest, LostSegmentIsForgottenAtStartup) {
