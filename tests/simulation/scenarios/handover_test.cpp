@@ -320,6 +320,18 @@ TEST_F(CorruptBlockTest, FsckReportsACorruptBlockBeyondTheFileSizeAsDegraded) {
   expect_finding(/*is_readable=*/true);
 }
 
+TEST_F(CorruptBlockTest, FsckReportsTheLastCopyAsUnreadableOnlyIfAReferencedBlockIsCorrupt) {
+  ClusterOptions options = make_disk_options(1, 1, 60min);
+  options.specification.replica_count = 1;
+  start_with_files(options, 0);
+  ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 300'000))));
+  truncate_file(256 << 10);
+  corrupt_segments(0, 290'000);
+  expect_finding(/*is_readable=*/true);
+  corrupt_segments(0, 100'000);
+  EXPECT_EQ(count_findings(admin::DamageKind::kUnreadableChunk), 1);
+}
+
 TEST_F(CorruptBlockTest, FsckReportsACorruptBlockOfAnOlderSnapshotAsUnreadable) {
   start_with_files(make_disk_options(3, 1, 60min), 0);
   ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 300'000))));
