@@ -64,6 +64,16 @@ Status store_uploads(const std::vector<Extent>& extents, storage::View& view,
   return editor.write_extents(extents);
 }
 
+// True if `hole` splits an extent of a block that has Options::maximum_extent_count extents.
+bool would_exceed_extent_limit(const ContentReader& reader, ByteRange hole,
+                               const Options& options) {
+  const ExtentList extents = reader.load_block(hole.begin / kBlockSize);
+  return extents.size() >= options.maximum_extent_count &&
+         std::ranges::any_of(extents, [&](const Extent& extent) {
+           return extent.offset < hole.begin && hole.end < extent.get_end();
+         });
+}
+
 }  // namespace
 Task<Result<FileLayout>> read_layout(ShardLeader& leader, ReadLayoutRequest request) {
   return leader.read_inode(request.inode, [request](storage::View& view) -> Result<FileLayout> {
@@ -131,6 +141,11 @@ Task<Result<Attributes>> allocate_range(ShardLeader& leader, AllocateRequest req
           } else if (range.begin < row.inline_size) {
             RETURN_IF_ERROR(prepare_inline_truncation(leader, view, request.inode,
                                                       static_cast<uint32_t>(range.begin), editor));
+          }
+          // Only a compaction limits the extents that holes create, and it needs space.
+          if (would_exceed_extent_limit(ContentReader(view, request.inode, row), range,
+                                        leader.get_options().files)) {
+            RETURN_IF_ERROR(check_available_space(leader));
           }
           RETURN_IF_ERROR(editor.erase_range(range));
         } else {

@@ -271,8 +271,14 @@ Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
       }
       return outcome;
     };
-    CO_ASSIGN_OR_RETURN(outcomes.emplace_back(),
-                        co_await leadership.evaluate_step(reclaim_batch, &receipt));
+    Result<file::EditOutcome> result = co_await leadership.evaluate_step(reclaim_batch, &receipt);
+    // The history of very fragmented blocks can exceed a step, until its snapshots are deleted.
+    if (has_error(result, ErrorCode::kValueTooLarge)) {
+      record_coverage("session.reclamation_exceeds_step");
+      has_held_orphans_ = true;
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(outcomes.emplace_back(), std::move(result));
     for (const InodeId inode : batch) deferred_inodes_.erase(inode);
     deferred_inodes_.merge(newly_deferred_inodes);
   }

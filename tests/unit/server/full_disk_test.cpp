@@ -276,6 +276,27 @@ TEST_F(FullClusterSnapshotTest, KnownIssueModeChangeCopiesNoTail) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(copied_bytes, kTailSize), "copied_bytes");
 }
 
+// The check is expected to fail. Only a compaction frees the old rows, and it also needs space.
+TEST_F(FullClusterSnapshotTest, KnownIssueModeChangesWithoutASnapshotRewriteNoTail) {
+  constexpr uint32_t kChangeCount = 100;
+  ASSERT_NO_FATAL_FAILURE(append_tail_and_create_snapshot());
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "after"))));
+  delete_snapshot();
+  ASSERT_EQ(get_available_bytes(), 0);
+  const SimulatedDisk& disk = get_disk(collect_status().shards.front().leader.value().value);
+  const auto measure_bytes_per_change = [&] {
+    const uint64_t initial_bytes = disk.get_written_bytes();
+    for (uint32_t index = 0; index < kChangeCount; ++index)
+      run_client(session_->set_attributes({.inode = inode_, .mode = 0600 + index})).value();
+    return (disk.get_written_bytes() - initial_bytes) / kChangeCount;
+  };
+  const uint64_t bytes_with_tail = measure_bytes_per_change();
+  ASSERT_TRUE(
+      is_ok(run_client(session_->set_attributes({.inode = inode_, .size = kChunkedFileSize}))));
+  const uint64_t byte_limit = measure_bytes_per_change() + kTailSize / 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes_with_tail, byte_limit), "bytes_with_tail");
+}
+
 class FullClusterUpgradeTest : public FullClusterSnapshotTest {
  protected:
   FullClusterUpgradeTest() : FullClusterSnapshotTest(kFeatureVersion2) {}
@@ -430,6 +451,34 @@ TEST_F(FullClusterSnapshotTest, WriteAfterATruncationShowsNoTruncatedBytes) {
   const WriteRequest write{.inode = inode_, .offset = 600, .data = Bytes(std::string("x"))};
   ASSERT_TRUE(is_ok(run_client(session_->call(write))));
   content += std::string(300, '\0') + "x";
+  expect_intact_files();
+}
+
+TEST_F(FullDiskTest, HolesDoNotExceedTheExtentLimitOfABlock) {
+  constexpr uint64_t kExtentLimit = 8;
+  simulation::ClusterOptions options = make_options(3);
+  options.node.metadata.files.compaction_extent_count = kExtentLimit / 2;
+  options.node.metadata.files.maximum_extent_count = kExtentLimit;
+  start_cluster(options);
+  const InodeId inode = run_client(publish_file("/frame", kChunkedFileSize)).value();
+  const auto punch_hole = [&](uint64_t offset, uint64_t length) {
+    auto reply = run_client(session_->call(AllocateRequest{.inode = inode,
+                                                           .offset = offset,
+                                                           .length = length,
+                                                           .keeps_size = true,
+                                                           .zeroes_range = true}));
+    if (reply) published_files_.at("/frame").replace(offset, length, length, '\0');
+    return reply;
+  };
+  leave_little_space({0, 1, 2});
+  simulator_.run_for(5s);
+  for (uint64_t index = 1; index < kExtentLimit; ++index)
+    ASSERT_TRUE(is_ok(punch_hole(index * 100, 1)));
+  EXPECT_TRUE(has_error(punch_hole(2000, 1), ErrorCode::kNoSpace));
+  // This hole splits no extent.
+  EXPECT_TRUE(is_ok(punch_hole(90, 20)));
+  for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
+  EXPECT_TRUE(is_ok(punch_hole(2000, 1)));
   expect_intact_files();
 }
 

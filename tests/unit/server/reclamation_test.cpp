@@ -1,4 +1,5 @@
 // Garbage must stay bounded while faults follow each other without a pause.
+#include "admin/snapshots.h"
 #include "chunk/peers.h"
 #include "support/cluster_test.h"
 
@@ -104,6 +105,62 @@ TEST_F(ReclamationTest, GarbageIsBoundedWhileClientsDieAndLeadersChange) {
     isolate_node(select_next_node());
   };
   EXPECT_LT(measure_peak_garbage(7min, 7s, inject_faults), 270);
+}
+
+class FragmentedOrphanTest : public ClusterTest {
+ protected:
+  // One step reclaims this many files, and this many blocks of each.
+  static constexpr uint64_t kFileCount = 4;
+  static constexpr uint64_t kBlockCount = 18;
+  static constexpr uint64_t kChunksPerFile = 3 * kBlockCount;
+
+  Task<Status> write_fragmented_file(std::string name) {
+    constexpr uint64_t kRangeCount = UploadRequest::kMaximumRangeCount;
+    // A large offset has a long encoding.
+    constexpr uint64_t kFirstOffset = uint64_t{1} << 62;
+    CO_ASSIGN_OR_RETURN(const InodeId inode, co_await publish_file("/" + name, 0));
+    const OpenRequest request{session_->get_id(), {}, inode, kAccessWrite};
+    CO_ASSIGN_OR_RETURN(const auto open, co_await session_->call(request));
+    for (uint64_t index = 0; index < kChunksPerFile; ++index) {
+      const uint64_t block_index = index % kBlockCount;
+      const uint64_t offset =
+          (block_index == 0 ? 0 : kFirstOffset + (block_index << 22)) + index * 2 * kRangeCount;
+      UploadRequest upload{inode, open.token, {}, Bytes(std::string(kRangeCount, 'x'))};
+      while (upload.ranges.size() < kRangeCount)
+        upload.ranges.push_back({offset + 2 * upload.ranges.size(), 1});
+      CO_ASSIGN_OR_RETURN(const auto reply, co_await session_->call(upload));
+      const WriteRequest commit{
+          .inode = inode, .token = open.token, .upload_receipts = {reply.receipt}};
+      CO_RETURN_IF_ERROR(co_await session_->call(commit));
+    }
+    co_return Status();
+  }
+  bool wait_for_chunk_count(uint64_t expected) {
+    return wait_for_status([&](const admin::ClusterStatus& status) {
+      return status.nodes.front().value().disk_usage.chunk_count == expected;
+    });
+  }
+};
+
+TEST_F(FragmentedOrphanTest, HistoryThatExceedsAStepDoesNotStopTheReclamation) {
+  simulation::ClusterOptions options = make_options(1);
+  options.specification.replica_count = 1;
+  // Writes then fragment a block as holes do while its compactions fail.
+  options.node.metadata.files.compaction_extent_count = SIZE_MAX;
+  options.node.metadata.files.maximum_extent_count = SIZE_MAX;
+  start_cluster(options);
+  for (uint64_t index = 0; index < kFileCount; ++index)
+    ASSERT_TRUE(is_ok(run_client(write_fragmented_file(std::to_string(index)))));
+  admin::ClusterConnection& connection = cluster_->get_admin_connection();
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(connection, "daily"))));
+  ASSERT_TRUE(is_ok(run_client(publish_file(fmt::format("/{}", kFileCount), kChunkedFileSize))));
+  for (uint64_t index = 0; index <= kFileCount; ++index)
+    ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, std::to_string(index)}))));
+  ASSERT_TRUE(is_ok(run_client(session_->close_session())));
+  EXPECT_TRUE(wait_for_chunk_count(kFileCount * kChunksPerFile));
+  EXPECT_GT(simulator_.get_hooks().get_coverage_count("session.reclamation_exceeds_step"), 0);
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(connection, "daily"))));
+  EXPECT_TRUE(wait_for_chunk_count(0));
 }
 
 }  // namespace
