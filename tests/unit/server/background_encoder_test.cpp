@@ -139,9 +139,15 @@ class BackgroundEncoderTest : public ClusterTest {
   // Returns the follower. The file's next append causes a compaction.
   NodeId write_file_and_stop_follower(size_t node_count) {
     simulation::ClusterOptions options = make_options(node_count);
+    options.specification.feature_version = feature_version_;
     options.node.metadata.files.compaction_extent_count = kFileSize / kWriteSize;
     options.node.metadata.files.inline_limit = 0;
     start_cluster(options);
+    // A node that never starts keeps the feature version from rising.
+    if (feature_version_ < kFeatureVersion3) {
+      EXPECT_TRUE(is_ok(simulator_.run_task(
+          admin::add_node(cluster_->get_admin_connection(), "absent:7000", ""))));
+    }
     create_file("log");
     write_range(0, kFileSize);
     simulator_.run_for(200ms);
@@ -164,12 +170,20 @@ class BackgroundEncoderTest : public ClusterTest {
       ASSERT_NO_FATAL_FAILURE(write_range(offset, offset + 1));
     }
   }
+  // The check is expected to fail. No client has changed the file's first `size` bytes.
+  void expect_known_loss_in_recovery(NodeId survivor, size_t size = kFileSize) {
+    recover_from_replica(survivor);
+    const auto file = run_client(client::open_path(*session_, {}, path_)).value();
+    const bool is_readable = run_client(file->read_at(0, size)).has_value();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  }
   double count_stored_file_versions() {
     const uint64_t byte_count =
         collect_status().nodes[find_root_leader().value].value().disk_usage.live_bytes;
     return std::round(static_cast<double>(byte_count) / kFileSize);
   }
 
+  FeatureVersion feature_version_ = kFeatureVersion3;
   std::string path_;
   client::OpenFile* file_ = nullptr;
 };
@@ -358,10 +372,60 @@ TEST_F(BackgroundEncoderTest, KnownIssueRepeatedlyCompactedFileSurvivesARecovery
   force_compactions(kSecondBlockOffset, 6);
   write_range(kFileSize, kFileSize + 1);
   simulator_.run_for(1min);
-  recover_from_replica(survivor);
-  published_files_[path_].resize(kFileSize);
-  const bool is_readable = run_client(read_published_files()).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  expect_known_loss_in_recovery(survivor);
+}
+
+TEST_F(BackgroundEncoderTest, KnownIssueCompactedDataSurvivesARecoveryInAnAlmostFullCluster) {
+  const NodeId survivor = compact_file_without_follower(7);
+  fill_most_of_the_disks(uint64_t{97} << 30, uint64_t{100} << 30);
+  simulator_.run_for(40s);
+  expect_known_loss_in_recovery(survivor);
+}
+
+TEST_F(BackgroundEncoderTest, KnownIssueCompactedDataSurvivesARecoveryDuringAnUpgrade) {
+  feature_version_ = kFeatureVersion2;
+  const NodeId survivor = compact_file_without_follower(7);
+  ASSERT_EQ(collect_status().map->feature_version, kFeatureVersion2);
+  expect_known_loss_in_recovery(survivor);
+}
+
+TEST_F(BackgroundEncoderTest, KnownIssueCompactedPartOfATruncatedStripeSurvivesARecovery) {
+  constexpr size_t kCompactedSize = chunk::kMaximumChunkSize;
+  simulation::ClusterOptions options = make_encoding_options();
+  options.node.metadata.files.compaction_extent_count = 4;
+  start_cluster(options);
+  create_file("frame");
+  write_range(0, kCompactedSize + kWriteSize);
+  run_until_next("file.window_encoded");
+  simulator_.run_for(200ms);
+  const NodeId survivor = find_root_follower();
+  cluster_->get_host(survivor).kill_process();
+  force_compactions(kWriteSize, 1);
+  truncate_file(kCompactedSize);
+  simulator_.run_for(1min);
+  expect_known_loss_in_recovery(survivor, kWriteSize);
+}
+
+// The check is expected to fail: the replaced chunks take twice the size of the overwritten file.
+TEST_F(BackgroundEncoderTest, KnownIssueOverwritesWithoutAVoterLeaveTheAvailableSpace) {
+  simulation::ClusterOptions options = make_options(3);
+  options.node.metadata.files.compaction_extent_count = kFileSize / kWriteSize;
+  // Each deleted chunk returns its space.
+  options.node.chunks.store.segment_bytes = 1;
+  start_cluster(options);
+  create_file("log");
+  write_range(0, kFileSize);
+  fill_most_of_the_disks(0, 20 * kFileSize);
+  const uint64_t available_bytes = run_client(session_->call(GetUsageRequest()))->available_bytes;
+  const AllocateRequest allocation{
+      .offset = kFileSize, .length = available_bytes - kFileSize, .keeps_size = true};
+  cluster_->get_host(find_root_follower()).kill_process();
+  simulator_.run_for(10s);
+  ASSERT_TRUE(is_ok(run_client(file_->allocate_range(allocation))));
+  force_compactions(kWriteSize, 3);
+  simulator_.run_for(1min);
+  const Status status = run_client(file_->allocate_range(allocation));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_error(status, ErrorCode::kNoSpace)), "kNoSpace");
 }
 
 TEST_F(BackgroundEncoderTest, ReplacedChunksOfARemovedFileAreFreedWithoutTheVoter) {

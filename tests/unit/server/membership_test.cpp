@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <ranges>
 
@@ -226,6 +227,19 @@ TEST_F(MembershipTest, ADrainFinishesThroughCrashes) {
     simulator_.run_for(600ms);
     cluster_->start_node(node);
   }
+  ASSERT_TRUE(wait_until_removed(NodeId(2)));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  expect_intact_files();
+}
+
+// The first check is expected to fail: a draining node is never declared dead.
+TEST_F(MembershipTest, KnownIssueFailedDrainingNodeIsDeclaredDead) {
+  start_loaded_cluster(5);
+  ASSERT_TRUE(is_ok(request_state(NodeId(2), NodeState::kDraining)));
+  cluster_->get_host(NodeId(2)).cut_power();
+  simulator_.run_for(20s);
+  const NodeState node_state = collect_status().map->nodes[2].state;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node_state, NodeState::kDead), "node_state");
   ASSERT_TRUE(wait_until_removed(NodeId(2)));
   ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
   expect_intact_files();
