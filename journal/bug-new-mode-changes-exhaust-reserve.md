@@ -21,3 +21,7 @@ exceed the margin of 35 to 50 MiB, and a node at 0 bytes cannot compact.
 
 **Test.** `tests/known_bugs/recovery/mode_changes_exhaust_reserve.py` is the report's script without the restart. At 110e0efe it showed the hang in 2 of 3 runs, and its control passed once.
 It is not in `cases.txt`, because a run that hangs takes about 3 minutes, and 24 threads load the cluster.
+`FullClusterSnapshotTest.KnownIssueModeChangesWithoutASnapshotRewriteNoTail` shows the rewritten tails, but not the hang.
+
+**Trace.** Three later runs sampled the file sizes every second, and none hung. In the one that was read, table files did not accumulate, but compactions took up to about 30 MiB for a second, of 40 MiB available.
+The reserve of 32 MiB had been mostly or wholly released, and a node refills it only when it is no longer low on space. The log's segments held another 80 MiB.

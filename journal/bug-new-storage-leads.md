@@ -9,17 +9,19 @@ The independent tests of redundancy, stress and the operator's tools listed thes
 | A `fallocate` larger than the available space waits while the controller is down | Still so. It gets no wrong answer. |
 | One random seed got `ENOSPC` with two silent nodes and a full one | [Open](bug-new-enospc-beside-silent-nodes.md). |
 
-These leads come only from reading. None was reproduced or fixed.
+These leads came from reading:
 
-- A partly compacted stripe is released at once if a client truncates its remainder, so `recover` could lose unchanged bytes.
-- `fsck` may report a last copy as unreadable when only unreferenced blocks are corrupt.
-- A group that returns to a hung disk with a queued handover deletion could lose one copy.
-- An index rebuild can prefer a damaged or punched copy in a higher-numbered segment.
-- Reclaiming very fragmented files under a snapshot might exceed the step limit of 12 MiB.
-- A draining node that dies never becomes `dead`.
-- `recover` exits with 0 although it skips shards that also await a node that `--lost-node` does not name.
+| Lead | Result |
+|---|---|
+| A partly compacted stripe is released if a client truncates its remainder | [Open](bug-new-recover-loses-partly-compacted-stripe.md). |
+| `fsck` reports a last copy as unreadable when only unreferenced blocks are corrupt | [Fixed](bug-new-fsck-misjudges-last-copy.md). |
+| A group that returns to a hung disk with a queued handover deletion could lose one copy | Only read. The other disk deletes its copy after `ConfirmCopyRequest`, which reads the hung device. The deletion would have to stay queued while that read succeeds, and anti-entropy would then restore the copy. |
+| An index rebuild prefers a damaged copy in a higher-numbered segment | [Fixed](bug-new-rebuilt-index-prefers-damaged-copy.md). |
+| Reclaiming very fragmented files under a snapshot exceeds the step limit | [Fixed](bug-new-fragmented-orphans-stop-reclamation.md). |
+| A draining node that dies never becomes `dead` | [Open](bug-new-failed-draining-node.md). |
+| `recover` exits with 0 although it skips shards that also await a node that `--lost-node` does not name | Only read; still so. |
 
-Not examined: other background steps above 12 MiB, unlimited extents from hole punches, the memory of row scans, and a cluster that once stayed at 100% after a disk's replacement.
+Not examined: other background steps above 12 MiB, the memory of row scans, and a cluster that once stayed at 100% after a disk's replacement.
 
 `--gtest_random_seed=N` runs a simulated test under another schedule. The scripted storage tests ran under 25 or more:
 
