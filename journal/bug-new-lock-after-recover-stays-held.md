@@ -1,4 +1,4 @@
-# A lock taken after a recovery was never released
+# A lock taken after a recovery is never released (open)
 
 **Found by** the independent retest of the operator's tools. [The expiry of a lost home shard's sessions](bug-new-lost-home-shard-blocks-mount.md), f13adecf, caused it.
 
@@ -10,17 +10,11 @@ The first `kSessionExpired` ends it in the client, and no home shard is left to 
 
 **Why f13adecf stays.** At bc4610e the lock was released in 2 of 2 runs, but the write blocked for ever, which is worse.
 
-**Fix.** Both parts use the ordinary fence, so a shard refuses the session's writes before it releases its locks. Neither fences an id that has not been issued, so the lost shard can return.
+**Failed attempt.** In 77e8fd6, `recover` listed the locks of all other shards and fenced the holders from lost home shards in each, and a recovered shard broadcast the sessions that it had refused.
+That released the locks, but [could lose data](bug-new-recover-leaves-holder-unfenced.md), so it was undone.
 
-- `recover` lists the locks of all other shards, and fences the holders from lost home shards in each of them. A repeated command does only that. Administrators may now send `FenceSessionsRequest`.
-- A recovered shard broadcasts the sessions that it has answered with `kSessionExpired`, as their home shard would.
+**Not tried.** Every shard could fence the session ids of `lost_shards`, so that `SessionFence` purges their locks. That needs a rule for a listed shard that returns.
 
-**Rejected.** Fencing all ids of `lost_shards`, or each holder at a conflict, would expire the new sessions of a shard that has returned and is still listed.
+**Message.** `recover` said that it releases the locks of all sessions. It now names this exception.
 
-**Still open.** A session that held no lock during `recover` can take one afterwards. That lock stays held until `recover` is repeated if the client ends without an unlock,
-or, by reading, if the refusing leader fails before its broadcast.
-
-**Test.** `PartialRecoveryTest.LocksTakenBeforeAndAfterTheRecoveryAreReleased`, whose second half was the expected failure. In one run each of the report's script, the old and the new lock stayed held
-without the fix and were released with it, also for a mount without an old lock. `KnownIssueClientThatEndsAfterTheRecoveryLeavesNoLock` shows the open part.
-
-**Cost**, not measured. With a lost shard, `recover` scans every shard's locks. An unlock after the refusal still returns `EIO`, as after any expiry.
+**Test.** `PartialRecoveryTest.KnownIssueLockTakenAfterTheRecoveryIsReleased`. Without its write, the second session gets the lock.

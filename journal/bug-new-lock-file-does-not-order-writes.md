@@ -33,4 +33,4 @@ The five tests of `SeparateLockFileTest` failed before the change for shared loc
 
 **Cost.** Beside two streams on a link of 100 Mbit/s, a closed `flock` stayed held for 5.5 to 6 s instead of 0.03 s.
 The release waits for what any process of the mount has written meanwhile, also during an outage of those files' shards, and ends
-the coalescing of those writes. It scans the session's open inodes. Holders of shared locks now have [that wait](bug-new-unlock-waits-for-other-files.md) too; it was not measured for them.
+the coalescing of those writes. It scans the session's open inodes. Holders of shared locks now have [that wait](bug-new-unlock-waits-for-other-files.md) too, which [slows down readers](bug-new-reader-waits-for-unrelated-writes.md).

@@ -15,5 +15,5 @@ no mount blocked any more. 3 or 4 of 16 got `EIO`, and wrote successfully after 
 
 **Cost.** Such a mount learns of the expiry from its first change of a file, which fails with `EIO`.
 
-**Remains.** By reading, NFS clients of that shard wait, like all calls that [need a lost shard](bug-new-recover-without-survivor.md).
-This fix also made [new locks of these sessions permanent](bug-new-lock-after-recover-stays-held.md), until a later fix.
+**Remains.** By reading, the locks of these sessions are never released, and NFS clients of that shard wait, like all calls that [need a lost shard](bug-new-recover-without-survivor.md).
+This fix also made [new locks of these sessions permanent](bug-new-lock-after-recover-stays-held.md).

@@ -79,42 +79,6 @@ Task<Result<SessionSummary>> evict_session(ClusterConnection& connection, Sessio
   co_return page.front();
 }
 
-Task<Status> evict_lock_holders(ClusterConnection& connection, std::vector<ShardId> lost_shards) {
-  if (lost_shards.empty()) co_return Status();
-  std::vector<ShardId> shards;
-  std::vector<Task<Result<std::vector<LockSummary>>>> scans;
-  for (const ShardInfo& shard : connection.get_map().shards) {
-    if (shard.is_abandoned || std::ranges::count(lost_shards, shard.id) > 0) continue;
-    shards.push_back(shard.id);
-    scans.push_back(list_shard_locks(connection, shard.id));
-  }
-  Status status;
-  std::map<ShardId, metadata::session::IntervalSet> holders_by_home;
-  for (auto& scan : co_await wait_for_all_with_limit(std::move(scans), kNodeCallConcurrency)) {
-    if (!scan) {
-      status = make_error(std::move(scan.error()));
-      continue;
-    }
-    for (const LockSummary& summary : *scan) {
-      const SessionId id = summary.lock.session;
-      if (std::ranges::count(lost_shards, get_home_shard(id)) == 0) continue;
-      auto& holders = holders_by_home[get_home_shard(id)];
-      holders = compute_union(holders, {{id.value, id.value}});
-    }
-  }
-  std::vector<Task<Result<rpc::Empty>>> fences;
-  for (const auto& [home_shard, holders] : holders_by_home) {
-    for (const ShardId shard : shards) {
-      fences.push_back(connection.get_router().call_leader(
-          shard, metadata::session::FenceSessionsRequest{home_shard, holders}));
-    }
-  }
-  for (auto& reply : co_await wait_for_all_with_limit(std::move(fences), kNodeCallConcurrency)) {
-    if (!reply) status = make_error(std::move(reply.error()));
-  }
-  co_return status;
-}
-
 Task<Result<std::vector<LockSummary>>> list_locks(ClusterConnection& connection) {
   std::vector<Task<Result<std::vector<LockSummary>>>> scans;
   for (const ShardInfo& shard : connection.get_map().shards) {

@@ -44,9 +44,6 @@ Task<Result<std::vector<SessionSummary>>> list_sessions(ClusterConnection& conne
 // Ends `session`, which releases its locks and makes its handles fail. Returns what it was, or
 // kNotFound.
 Task<Result<SessionSummary>> evict_session(ClusterConnection& connection, SessionId session);
-// Fences, in all other shards, the sessions of `lost_shards` that hold a lock, which releases it.
-// It continues after a shard has failed, and returns that error.
-Task<Status> evict_lock_holders(ClusterConnection& connection, std::vector<ShardId> lost_shards);
 // Ordered by inode.
 Task<Result<std::vector<LockSummary>>> list_locks(ClusterConnection& connection);
 // Asks every node. Returns at most `row_limit` directories and as many clients.

@@ -1,11 +1,8 @@
 #include "admin/maintenance.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "admin/display_text.h"
-#include "admin/inspection.h"
 #include "admin/map_change.h"
 #include "chunk/handover_audit.h"
 #include "chunk/peers.h"
@@ -342,14 +339,6 @@ Task<Status> recover_shard(ClusterConnection& connection, RecoveryPlan plan) {
   CO_RETURN_IF_ERROR(co_await channel.call(AwaitLeadershipRequest{plan.shard, kRecoveryTimeout},
                                            kRecoveryTimeout + kNodeCallTimeout));
   co_return Status();
-}
-
-Task<Status> release_locks_of_lost_shards(ClusterConnection& connection) {
-  const ClusterStatus status = co_await collect_status(connection);
-  std::vector<ShardId> lost_shards = status.map->lost_shards;
-  std::erase_if(lost_shards,
-                [&status](ShardId shard) { return choose_survivor(status, shard).has_value(); });
-  co_return co_await evict_lock_holders(connection, std::move(lost_shards));
 }
 
 }  // namespace reelfs::admin

@@ -62,8 +62,5 @@ Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
 // Makes the survivor the only voter and waits until it leads. Acknowledged changes that only the
 // lost nodes had are lost, and those nodes must never start again with their present disks.
 Task<Status> recover_shard(ClusterConnection& connection, RecoveryPlan plan);
-// Releases the locks of the sessions whose home shard had no survivor in the last recovery, and
-// still has none. It can be repeated.
-Task<Status> release_locks_of_lost_shards(ClusterConnection& connection);
 
 }  // namespace reelfs::admin

@@ -48,10 +48,8 @@ Status check_recovery_fence(LeaderContext& leader, SessionId session) {
   const ShardId home_shard = get_home_shard(session);
   if (!leader.get_expired_sessions().get_unfenced_home_shards().contains(home_shard)) return {};
   // A lost shard ends no session, and has created none since the recovery.
-  if (std::ranges::count(leader.get_router().get_map().lost_shards, home_shard) > 0) {
-    leader.get_expired_sessions().get_refused_sessions(home_shard).insert(session);
+  if (std::ranges::count(leader.get_router().get_map().lost_shards, home_shard) > 0)
     return make_error(ErrorCode::kSessionExpired);
-  }
   return make_error(ErrorCode::kUnavailable,
                     "shard {} waits for shard {} to end its sessions after a forced recovery",
                     leader.get_shard_id(), home_shard);

@@ -19,14 +19,6 @@ struct RecoverArguments {
   bool accepts_data_loss = false;
 };
 
-Status release_remaining_locks(AdminClient& client) {
-  Status status = client.run_task(admin::release_locks_of_lost_shards(client.get_connection()));
-  if (client.get_connection().get_map().lost_shards.empty()) return status;
-  fmt::print("The locks of sessions whose home shard has no surviving replica {}.\n",
-             status ? "are released" : "may still be held; repeat this command");
-  return status;
-}
-
 Status recover_cluster(const RecoverArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments.config_path));
   const std::vector<NodeId> lost_nodes(arguments.lost_nodes.begin(), arguments.lost_nodes.end());
@@ -37,8 +29,6 @@ Status recover_cluster(const RecoverArguments& arguments) {
                "waiting {} s, during which node {} must not run with its old data directory\n",
                admin::kLostNodeExpiryTime / 1s, fmt::join(lost_nodes, " or node "));
     status = client->run_task(admin::wait_for_lost_node_expiry(client->get_connection()));
-  } else if (arguments.accepts_data_loss && !status.map->lost_shards.empty()) {
-    RETURN_IF_ERROR(release_remaining_locks(*client));
   }
   ASSIGN_OR_RETURN(const std::vector<admin::RecoveryPlan> plans,
                    admin::plan_recovery(status, lost_nodes));
@@ -57,16 +47,15 @@ Status recover_cluster(const RecoverArguments& arguments) {
         "to proceed, add --accept-data-loss",
         fmt::join(lost_nodes, " and node "));
   }
-  Status release_status;
   if (status.map->feature_version >= kFeatureVersion3) {
     std::this_thread::sleep_for(kSessionReplacementTime);
     fmt::print(
-        "The recovery of a metadata shard expires all sessions, and releases their locks.\n");
-    release_status = release_remaining_locks(*client);
+        "The recovery of a metadata shard expires all sessions, and releases their locks, "
+        "except for sessions whose home shard has no surviving replica.\n");
   }
   fmt::print("Never start node {} with its old data directory. Run 'reelfs fsck' next.\n",
              fmt::join(lost_nodes, " or node "));
-  return survivor_status ? release_status : survivor_status;
+  return survivor_status;
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
 #include <set>
 
 #include "metadata/session/interval_set.h"
@@ -19,14 +18,9 @@ class ExpiredSessions {
   IntervalSet add_sessions(storage::View& view, ShardId home_shard, const IntervalSet& sessions);
   // The home shards whose sessions may still rely on locks that a forced recovery has discarded.
   std::set<ShardId>& get_unfenced_home_shards() { return unfenced_home_shards_; }
-  // The sessions of the lost `home_shard` that this leader has answered with kSessionExpired.
-  std::set<SessionId>& get_refused_sessions(ShardId home_shard) {
-    return refused_by_home_[home_shard];
-  }
 
  private:
   std::set<ShardId> unfenced_home_shards_;
-  std::map<ShardId, std::set<SessionId>> refused_by_home_;
   // The decoded kExpiredSessions rows. A step that writes one removes it from here.
   absl::flat_hash_map<ShardId, IntervalSet> expired_by_home_;
 };

@@ -4,13 +4,12 @@
 
 namespace reelfs::metadata::session {
 
-Task<> ExpiryBroadcaster::run_broadcasts(ShardId home_shard, std::function<uint64_t()> get_version,
-                                         std::function<IntervalSet()> list_sessions) {
+Task<> ExpiryBroadcaster::run_broadcasts() {
   // A random start spreads the home shards' calls, and lets short terms reach every shard in time.
   uint64_t next_position = get_loop().generate_random() % UINT32_MAX;
   while (true) {
     co_await sleep_for(leader_.get_options().sessions.tick_interval);
-    const uint64_t version = get_version();
+    const uint64_t version = registry_.get_expiry_version();
     recipients_.resize(std::max(recipients_.size(), leader_.get_router().get_map().shards.size()));
     std::shared_ptr<const FenceSessionsRequest> request;
     const size_t count =
@@ -24,7 +23,7 @@ Task<> ExpiryBroadcaster::run_broadcasts(ShardId home_shard, std::function<uint6
       }
       if (!request) {
         request = std::make_shared<FenceSessionsRequest>(
-            FenceSessionsRequest{home_shard, list_sessions()});
+            FenceSessionsRequest{leader_.get_shard_id(), registry_.list_expired_sessions()});
       }
       recipient.is_sending = true;
       Semaphore::Permit permit = co_await call_slots_.acquire();

@@ -1,15 +1,10 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <vector>
 
-#include "metadata/session/messages.h"
+#include "metadata/session/session_registry.h"
 #include "runtime/concurrency_limit.h"
-
-namespace reelfs::metadata {
-class LeaderContext;
-}
 
 namespace reelfs::metadata::session {
 
@@ -17,12 +12,11 @@ namespace reelfs::metadata::session {
 // leader, a new shard and a lost message all need only one more message.
 class ExpiryBroadcaster {
  public:
-  explicit ExpiryBroadcaster(LeaderContext& leader) : leader_(leader) {}
+  ExpiryBroadcaster(LeaderContext& leader, const SessionRegistry& registry)
+      : leader_(leader), registry_(registry) {}
 
-  // Runs for the whole term. The result of `get_version` changes with that of `list_sessions`, and
-  // is 0 while there is nothing to send.
-  Task<> run_broadcasts(ShardId home_shard, std::function<uint64_t()> get_version,
-                        std::function<IntervalSet()> list_sessions);
+  // Runs for the whole term.
+  Task<> run_broadcasts();
 
  private:
   struct Recipient {
@@ -34,6 +28,7 @@ class ExpiryBroadcaster {
                        uint64_t version, Semaphore::Permit permit);
 
   LeaderContext& leader_;
+  const SessionRegistry& registry_;
   // Indexed by shard id.
   std::vector<Recipient> recipients_;
   Semaphore call_slots_{kNodeCallConcurrency};

@@ -68,7 +68,7 @@ void register_handlers(MetadataService& service) {
   service.register_handler(&collect_reports);
   service.register_handler(&list_sessions, PeerRole::kAdministrator);
   service.register_handler(&retain_inode);
-  service.register_handler(&fence_sessions, PeerRole::kAdministrator);
+  service.register_handler(&fence_sessions);
   service.register_handler(&list_expired_sessions);
   service.register_handler(&end_sessions);
 }

@@ -8,9 +8,7 @@ Task<Status> LeaderState::recover_state() {
   CO_RETURN_IF_ERROR(co_await registry_.load_sessions());
   if (leader_.get_shard_id().value < leader_.get_router().get_map().session_shard_count) {
     leader_.spawn_task(registry_.run_expiry());
-    leader_.spawn_task(broadcaster_.run_broadcasts(
-        leader_.get_shard_id(), [this] { return registry_.get_expiry_version(); },
-        [this] { return registry_.list_expired_sessions(); }));
+    leader_.spawn_task(broadcaster_.run_broadcasts());
   }
   for (uint32_t home = 0; home < leader_.get_router().get_map().session_shard_count; ++home)
     leader_.spawn_task(fence_.fetch_expired_sessions(ShardId(home)));

@@ -3,7 +3,6 @@
 #include "metadata/session/expiry_broadcaster.h"
 #include "metadata/session/orphan_reclaimer.h"
 #include "metadata/session/session_fence.h"
-#include "metadata/session/session_registry.h"
 
 namespace reelfs::metadata::session {
 
@@ -13,7 +12,7 @@ class LeaderState {
   LeaderState(LeaderContext& leader, file::LeaderState& files)
       : leader_(leader),
         registry_(leader),
-        broadcaster_(leader),
+        broadcaster_(leader, registry_),
         fence_(leader, files),
         reclaimer_(leader, files.get_maintenance()) {}
 

@@ -12,7 +12,6 @@
 namespace reelfs::metadata::session {
 
 // From a home shard to every shard, itself included. Answered when the fence is committed.
-// For a lost home shard, `recover` and the recovered shards send it with some of the sessions.
 struct FenceSessionsRequest {
   static constexpr MethodId kMethod{450};
   using Response = rpc::Empty;

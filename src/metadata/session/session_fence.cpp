@@ -61,31 +61,14 @@ Task<Status> SessionFence::resume_recovery() {
 Task<Status> SessionFence::fence_home_shard(ShardId home_shard, EndSessionsRequest request) {
   Backoff backoff(kFirstFetchRetryDelay, leader_.get_options().sessions.tick_interval);
   Result<IntervalSet> sessions;
-  while (!(sessions = co_await leader_.get_router().call_leader(home_shard, request))) {
-    start_refusal_broadcasts(home_shard);
+  while (!(sessions = co_await leader_.get_router().call_leader(home_shard, request)))
     co_await sleep_for(backoff.take_delay());
-  }
   CO_RETURN_IF_ERROR(co_await fence_sessions({home_shard, std::move(*sessions)}));
   leader_.get_expired_sessions().get_unfenced_home_shards().erase(home_shard);
   co_return co_await leader_.get_leadership().execute_step([&](storage::View& view) {
     view.erase_row(Key(Table::kUnfencedHomeShard, home_shard.value));
     return Status();
   });
-}
-
-void SessionFence::start_refusal_broadcasts(ShardId home_shard) {
-  const std::set<SessionId>& sessions =
-      leader_.get_expired_sessions().get_refused_sessions(home_shard);
-  if (sessions.empty()) return;
-  const auto [position, is_new] = refusal_broadcasters_.try_emplace(home_shard, leader_);
-  if (!is_new) return;
-  const auto list_sessions = [&sessions] {
-    IntervalSet ids;
-    for (const SessionId id : sessions) ids = compute_union(ids, {{id.value, id.value}});
-    return ids;
-  };
-  leader_.spawn_task(position->second.run_broadcasts(
-      home_shard, [&sessions] { return sessions.size(); }, list_sessions));
 }
 
 Task<Result<bool>> SessionFence::repeat_purge(SessionId session) {

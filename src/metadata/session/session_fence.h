@@ -1,10 +1,7 @@
 #pragma once
 
-#include <map>
-
 #include "metadata/file/leader_state.h"
 #include "metadata/keys.h"
-#include "metadata/session/expiry_broadcaster.h"
 #include "metadata/session/messages.h"
 #include "runtime/task.h"
 #include "runtime/wait_list.h"
@@ -36,8 +33,6 @@ class SessionFence {
 
  private:
   Task<Status> fence_home_shard(ShardId home_shard, EndSessionsRequest request);
-  // A refused session has ended in its client, and its lost home shard cannot tell the others.
-  void start_refusal_broadcasts(ShardId home_shard);
   // `sessions` includes those that were scheduled before.
   void schedule_purge(storage::View& view, const IntervalSet& sessions);
   Task<Status> purge_sessions(IntervalSet sessions);
@@ -48,7 +43,6 @@ class SessionFence {
   file::LeaderState& files_;
   bool has_unpurged_sessions_ = true;
   WaitList purge_waiter_;
-  std::map<ShardId, ExpiryBroadcaster> refusal_broadcasters_;
 };
 
 }  // namespace reelfs::metadata::session

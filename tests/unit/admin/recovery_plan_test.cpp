@@ -120,69 +120,34 @@ class PartialRecoveryTest : public RecoveryPlanTest {
     co_return make_error(ErrorCode::kNotFound, "no shard has survivor_count {}", survivor_count);
   }
 
-  // Returns null after a conflict.
-  client::OpenFile* lock_file(InodeId inode) {
-    constexpr FileLock kLock{.owner = LockOwnerId(1), .type = LockType::kExclusive};
-    client::OpenFile& file = client_->process.adopt_object(
-        run_client(session_->open_file({}, inode, {.access_mask = kAccessWrite})).value());
-    return run_client(file.set_lock(kLock)).value().has_value() ? nullptr : &file;
-  }
-
-  bool is_write_fenced(client::Session& session, InodeId inode) {
-    const WriteRequest request{.inode = inode, .offset = 0, .data = Bytes(std::string("new"))};
-    return has_error(run_client(session.call(request)), ErrorCode::kSessionExpired);
-  }
-
-  void recover_shards() {
-    simulator_.run_for(1s);
-    ASSERT_NO_FATAL_FAILURE(recover_without_nodes(lost_nodes_));
-    simulator_.run_for(10s);
-    release_locks();
-  }
-  void release_locks() {
-    EXPECT_TRUE(
-        is_ok(simulator_.run_task(release_locks_of_lost_shards(cluster_->get_admin_connection()))));
-    simulator_.run_for(1s);
-  }
-
   std::vector<NodeId> lost_nodes_{NodeId(3), NodeId(4), NodeId(5), NodeId(6), NodeId(7)};
 };
 
-TEST_F(PartialRecoveryTest, LocksTakenBeforeAndAfterTheRecoveryAreReleased) {
+// The check is expected to fail, because the holder's session ends only in its client.
+TEST_F(PartialRecoveryTest, KnownIssueLockTakenAfterTheRecoveryIsReleased) {
+  constexpr FileLock kLock{.owner = LockOwnerId(1), .type = LockType::kExclusive};
   const InodeId intact_inode = run_client(create_file(3)).value();
   const InodeId recovered_inode = run_client(create_file(2)).value();
+  const auto open_intact_file = [&]() -> client::OpenFile& {
+    return client_->process.adopt_object(
+        run_client(session_->open_file({}, intact_inode, {.access_mask = kAccessWrite})).value());
+  };
   ASSERT_TRUE(select_session(0));
-  client::Session& first_holder = *session_;
-  ASSERT_TRUE(lock_file(intact_inode));
-  ASSERT_TRUE(select_session(0));
-  ASSERT_NO_FATAL_FAILURE(recover_shards());
+  simulator_.run_for(1s);
+  ASSERT_NO_FATAL_FAILURE(recover_without_nodes(lost_nodes_));
+  simulator_.run_for(10s);
 
-  client::OpenFile* holder = lock_file(intact_inode);
-  ASSERT_TRUE(holder);
-  EXPECT_TRUE(is_write_fenced(first_holder, intact_inode));
-  ASSERT_TRUE(is_write_fenced(*session_, recovered_inode));
-  std::ignore = run_client(holder->close_file());
+  client::OpenFile& holder = open_intact_file();
+  ASSERT_FALSE(run_client(holder.set_lock(kLock)).value().has_value());
+  const WriteRequest request{
+      .inode = recovered_inode, .offset = 0, .data = Bytes(std::string("new"))};
+  ASSERT_TRUE(has_error(run_client(session_->call(request)), ErrorCode::kSessionExpired));
+  std::ignore = run_client(holder.close_file());
   simulator_.run_for(10s);
 
   ASSERT_TRUE(select_session(3));
-  EXPECT_TRUE(lock_file(intact_inode));
-  release_locks();
-  EXPECT_FALSE(is_write_fenced(*session_, intact_inode));
-}
-
-// The first check is expected to fail, because no home shard can end the session.
-TEST_F(PartialRecoveryTest, KnownIssueClientThatEndsAfterTheRecoveryLeavesNoLock) {
-  const InodeId intact_inode = run_client(create_file(3)).value();
-  ASSERT_TRUE(select_session(0));
-  ASSERT_NO_FATAL_FAILURE(recover_shards());
-  ASSERT_TRUE(lock_file(intact_inode));
-  std::ignore = run_client(session_->close_session(1s));
-  simulator_.run_for(3s);
-
-  ASSERT_TRUE(select_session(3));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lock_file(intact_inode)), "lock_file");
-  release_locks();
-  EXPECT_TRUE(lock_file(intact_inode));
+  const bool has_conflict = run_client(open_intact_file().set_lock(kLock)).value().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_conflict), "has_conflict");
 }
 
 }  // namespace

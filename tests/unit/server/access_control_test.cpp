@@ -27,7 +27,6 @@ TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
        217,                                 // Corrupt blocks
        1111, 1112, 1150, 1151, 125,  1170,  // Membership, forced recovery and command ids
        1342, 1453, 1490, 1491, 1492, 1493,  // Evicting and listing sessions
-       1450,                                // Evicting the sessions of a lost home shard
        1562, 1563, 1564,                    // Snapshots, and the announcement of a recovery
        1130, 1530});                        // Revocations and exports
   EXPECT_EQ(list_allowed_methods(PeerRole::kClient), client_methods);
