@@ -44,6 +44,7 @@ TEST_F(DataDiskCommandTest, DisksAreReplacedAddedAndRemovedWhileTheNodeServes) {
     reelfs disk drain "${config[@]}" --node 1 --disk $index
     reelfs disk remove "${config[@]}" --node 1 --disk $index
     until reelfs status "${config[@]}" --json >status.json; do sleep 0.1; done
+    jq .problems status.json
     jq -e '.problems == [] and (.nodes[1].data_disks | length) == 3' status.json
     jq -e '.scrub | .has_complete_pass and .age_seconds < 3600' status.json
     reelfs fsck "${config[@]}" --trust-scrub 7 --json >fsck.json
