@@ -1,6 +1,7 @@
 #include "fuse/directory_relocator.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <linux/fuse.h>
 
 #include "fuse/directory_attributes.h"
 #include "fuse/directory_path.h"
@@ -80,6 +81,11 @@ struct DirectoryRelocator::Walk {
     if (!id) co_return make_error(ErrorCode::kNotFound);
     co_return co_await refresh_known_attributes(request, *id);
   }
+  // A lookup also succeeds with a dentry that a concurrent rename moves to another parent.
+  void confirm_last_node(NodeTable& nodes) const {
+    if (!nodes.has_rename_since(last_node, start_rename_count))
+      nodes.confirm_location(last_node, last_version);
+  }
 
   MountWalk calls;
   // Without them the node table answers the lookups.
@@ -88,6 +94,7 @@ struct DirectoryRelocator::Walk {
   KernelNodeId last_node;
   // No reply from before this version can still move `last_node`.
   LocationVersion last_version;
+  RenameCount start_rename_count;
 };
 
 Future<RelocationOutcome> DirectoryRelocator::relocate_directory(InodeId inode,
@@ -150,6 +157,12 @@ Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
     }
     const int error_number = co_await run_walk(walk);
     if (error_number == EXDEV || error_number == EACCES) co_return RelocationOutcome::kUnreachable;
+    if (error_number == 0 && state_.nodes.has_former_location(inode) &&
+        state_.nodes.has_rename_since(*id, walk->start_rename_count)) {
+      was_renamed = false;
+      co_await sleep_for(backoff.take_delay());
+      continue;
+    }
     if (was_renamed || (error_number == 0 && walk->last_node == *id))
       co_return RelocationOutcome::kRelocated;
     if (error_number == ESTALE &&
@@ -237,20 +250,34 @@ Task<> DirectoryRelocator::wait_for_confirmation(InodeId inode) {
 
 Task<int> DirectoryRelocator::run_walk(std::shared_ptr<Walk> walk) {
   walks_.push_back(walk);
+  walk->start_rename_count = state_.nodes.get_rename_count();
   const int error_number = co_await state_.kernel.call_own_mount(
       [walk, mount = OwnMount{state_.options.mount_point, state_.device, state_.node_generation}] {
         return perform_mount_walk(mount, walk->calls);
       });
   std::erase(walks_, walk);
-  if (error_number == 0 && !walk->is_rename())
-    state_.nodes.confirm_location(walk->last_node, walk->last_version);
+  if (error_number == 0 && !walk->is_rename()) walk->confirm_last_node(state_.nodes);
   co_return error_number;
+}
+
+void DirectoryRelocator::reply_to_rename(Request& request, std::vector<KernelNodeId> ids) {
+  const pid_t thread_id = request.get_thread_id();
+  // wait_for_thread_progress would not wait for a thread that still sleeps.
+  request.reply_with_status(FUSE_RENAME, Status());
+  if (ids.empty()) return;
+  for (const KernelNodeId id : ids) state_.nodes.begin_rename(id);
+  state_.requests.spawn_task(wait_for_kernel_rename(thread_id, std::move(ids)));
+}
+
+Task<> DirectoryRelocator::wait_for_kernel_rename(pid_t thread_id, std::vector<KernelNodeId> ids) {
+  co_await wait_for_thread_progress(state_.inspection_pool, {thread_id});
+  for (const KernelNodeId id : ids) state_.nodes.finish_rename(id);
 }
 
 void DirectoryRelocator::record_getattr(pid_t thread_id, KernelNodeId id) {
   const auto walk = find_walk(thread_id);
   if (walk == nullptr || is_renaming_thread(thread_id)) return;
-  if (id == walk->last_node) state_.nodes.confirm_location(id, walk->last_version);
+  if (id == walk->last_node) walk->confirm_last_node(state_.nodes);
 }
 
 bool DirectoryRelocator::is_renaming_thread(pid_t thread_id) const {
@@ -272,7 +299,7 @@ Task<Status> DirectoryRelocator::serve_lookup(Request& request, KernelName name)
   MountState& state = request.get_state();
   NodeTable& nodes = state.nodes;
   const auto walk = state.relocator.find_walk(request.get_thread_id());
-  if (name.parent == walk->last_node) nodes.confirm_location(name.parent, walk->last_version);
+  if (name.parent == walk->last_node) walk->confirm_last_node(nodes);
   walk->last_node = KernelNodeId();
 
   Result<Attributes> attributes;
@@ -319,6 +346,7 @@ Task<Status> DirectoryRelocator::serve_rename(Request& request, KernelName sourc
     co_return abort_walk(request);
   }
   nodes.record_dentry_location(walk->substitution->node, destination);
+  request.get_state().relocator.reply_to_rename(request, {walk->substitution->node});
   co_return Status();
 }
 

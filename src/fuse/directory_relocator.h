@@ -42,6 +42,8 @@ class DirectoryRelocator {
   // Waits for the walks that may have moved the directory `inode`, but have not confirmed that yet.
   Task<> wait_for_confirmation(InodeId inode);
 
+  // Sends the successful reply to a rename, after which the kernel moves the directories `ids`.
+  void reply_to_rename(Request& request, std::vector<KernelNodeId> ids);
   // Must be called for each getattr of a directory.
   void record_getattr(pid_t thread_id, KernelNodeId id);
   // True if the thread is in a rename of the relocator, whose locks no signal can release.
@@ -70,6 +72,7 @@ class DirectoryRelocator {
   Task<> run_move_to_parent(std::shared_ptr<Walk> walk, Future<int> error_number);
   // Returns 0 or an errno.
   Task<int> run_walk(std::shared_ptr<Walk> walk);
+  Task<> wait_for_kernel_rename(pid_t thread_id, std::vector<KernelNodeId> ids);
   [[nodiscard]] std::shared_ptr<Walk> find_walk(pid_t thread_id) const;
 
   MountState& state_;

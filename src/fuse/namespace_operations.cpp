@@ -192,8 +192,14 @@ Task<Status> serve_rename(Request& request, KernelName source, KernelName destin
     request.get_state().nodes.get_node(*file).last_file_name = destination;
   if (const auto file = request.get_state().nodes.find_file(exchanged_inode))
     request.get_state().nodes.get_node(*file).last_file_name = source;
+  std::vector<KernelNodeId> moved_ids;
+  for (const KernelName* name : {&source, &destination}) {
+    const std::optional<KernelNodeId> id = request.get_state().nodes.find_directory(*name);
+    if (id && source.parent != destination.parent) moved_ids.push_back(*id);
+  }
   follow_alias(request, lookups.find_inode(source), destination);
   if (mode == RenameMode::kExchange) follow_alias(request, lookups.find_inode(destination), source);
+  request.get_state().relocator.reply_to_rename(request, std::move(moved_ids));
   co_return Status();
 }
 

@@ -193,6 +193,19 @@ void NodeTable::record_dentry_location(KernelNodeId id, const KernelName& name) 
   directories_by_name_[name] = id;
 }
 
+void NodeTable::finish_rename(KernelNodeId id) {
+  if (find_node(id) == nullptr) return;
+  rename_count_ = rename_count_.get_next();
+  --get_directory(id).pending_rename_count;
+  get_directory(id).last_rename = rename_count_;
+}
+
+bool NodeTable::has_rename_since(KernelNodeId id, RenameCount start_count) const {
+  const KernelDirectory* directory = find_directory_state(id);
+  return directory != nullptr &&
+         (directory->pending_rename_count > 0 || directory->last_rename > start_count);
+}
+
 std::optional<KernelPath> NodeTable::find_path(KernelNodeId id) const {
   KernelPath path;
   while (id != kRootNode) {

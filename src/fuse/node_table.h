@@ -57,6 +57,9 @@ struct KernelPath {
 // Counts the changes of a directory's parent that the mount has seen.
 using LocationVersion = StrongId<struct LocationVersionTag, uint64_t>;
 
+// Counts the renames of directories that the kernel has finished.
+using RenameCount = StrongId<struct RenameCountTag, uint64_t>;
+
 enum class RelocationOutcome : uint8_t {
   kRelocated,
   // The mount point has been detached, another mount covers the path, or the daemon may not search
@@ -75,6 +78,9 @@ struct KernelDirectory {
   // The value of `location` before its last change.
   KernelName previous_location;
   LocationVersion version;
+  // See NodeTable::begin_rename.
+  uint32_t pending_rename_count = 0;
+  RenameCount last_rename;
   RelocationOutcome last_relocation = RelocationOutcome::kRelocated;
   // The last threads that got a reply with which the kernel can move or detach the dentry.
   std::vector<pid_t> recent_threads;
@@ -172,6 +178,12 @@ class NodeTable {
   void confirm_location(KernelNodeId id, LocationVersion version);
   // Records that the kernel has the node at `name`, which can be older than its location.
   void record_dentry_location(KernelNodeId id, const KernelName& name);
+  // The kernel moves the dentry of `id` between these two calls, after the reply to a rename.
+  void begin_rename(KernelNodeId id) { ++get_directory(id).pending_rename_count; }
+  void finish_rename(KernelNodeId id);
+  [[nodiscard]] RenameCount get_rename_count() const { return rename_count_; }
+  // True if a rename may move the dentry of `id` after get_rename_count has returned `start_count`.
+  [[nodiscard]] bool has_rename_since(KernelNodeId id, RenameCount start_count) const;
   // Returns nothing if the locations form a loop, or one of them is known to be out of date.
   [[nodiscard]] std::optional<KernelPath> find_path(KernelNodeId id) const;
 
@@ -207,6 +219,7 @@ class NodeTable {
   absl::flat_hash_map<KernelName, KernelNodeId> directories_by_name_;
   absl::flat_hash_map<KernelName, KernelNodeId> directories_by_previous_name_;
   KernelNodeId last_id_ = kRootNode;
+  RenameCount rename_count_;
 };
 
 }  // namespace reelfs::fuse

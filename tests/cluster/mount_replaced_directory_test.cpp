@@ -1,18 +1,49 @@
 // Calls on a directory's path, while another mount changes what that path refers to. The kernel
 // repeats a call only once after ESTALE, so the mount must not depend on a second repetition.
+#include <sched.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
 #include <deque>
+#include <fstream>
 #include <functional>
+#include <future>
 #include <set>
 #include <thread>
 #include <vector>
 
 #include "cluster/mount_semantics_fixture.h"
+#include "runtime/real/wait_until.h"
 
 namespace reelfs::cluster_test {
 namespace {
+
+bool is_in_fuse_rename(pid_t thread_id) {
+  std::string frames;
+  std::getline(std::ifstream(fmt::format("/proc/self/task/{}/stack", thread_id)), frames, '\0');
+  return frames.find("fuse_rename") != std::string::npos;
+}
+
+// Runs `call` on a thread that gets no CPU time for `delay` after it has sent a FUSE rename.
+std::future<void> start_preempted_rename(Duration delay, std::function<void()> call) {
+  return std::async(std::launch::async, [delay, call = std::move(call)] {
+    cpu_set_t cpus = {};
+    CPU_SET(sched_getcpu(), &cpus);
+    EXPECT_EQ(sched_setaffinity(0, sizeof(cpus), &cpus), 0);
+    std::jthread spinner([delay, thread_id = gettid()](const std::stop_token& stop) {
+      while (!stop.stop_requested() && !is_in_fuse_rename(thread_id))
+        std::this_thread::sleep_for(100us);
+      const auto deadline = std::chrono::steady_clock::now() + delay;
+      while (!stop.stop_requested() && std::chrono::steady_clock::now() < deadline) {
+      }
+    });
+    const sched_param parameters = {.sched_priority = 1};
+    const int error_number =
+        pthread_setschedparam(spinner.native_handle(), SCHED_FIFO, &parameters);
+    call();
+    if (error_number != 0) GTEST_SKIP() << "SCHED_FIFO is not available";
+  });
+}
 
 class ReplacedDirectoryTest : public MountSemanticsTest {
  protected:
@@ -74,6 +105,20 @@ TEST_F(ReplacedDirectoryTest, MoveBesideLookupsSucceeds) {
   EXPECT_EQ(
       collect_results(300, [&] { return rename_path(local_root_, "p/x", "q/x", RENAME_EXCHANGE); }),
       std::set{0});
+}
+
+// The relocation of "held" revalidates the dentry at "p/x" before the kernel moves that to "q/z".
+TEST_F(ReplacedDirectoryTest, MoveSucceedsAfterARemoteMoveHasRevertedAPreemptedOne) {
+  ASSERT_EQ(mkdirat(local_root_.get_value(), "held", 0755), 0);
+  const FileDescriptor held = open_file("a/held", O_PATH);
+  // The mount leases the name meanwhile, so that its move starts the relocation.
+  std::this_thread::sleep_for(1s);
+  const auto completion =
+      start_preempted_rename(700ms, [&] { EXPECT_EQ(rename_path(local_root_, "p/x", "q/z"), 0); });
+  EXPECT_TRUE(wait_until([&] { return rename_path(remote_root_, "q/z", "p/x") == 0; }));
+  EXPECT_EQ(rename_path(remote_root_, "held", "p/x/held"), 0);
+  completion.wait();
+  EXPECT_EQ(get_error_number(rename_path(local_root_, "p/x", "q/z")), 0);
 }
 
 TEST_F(ReplacedDirectoryTest, RemovedDirectoryAcceptsAttributeChangesUntilItIsReclaimed) {

@@ -26,6 +26,19 @@ TEST_F(NodeTableTest, FileHasOneNodeUntilEveryLookupIsForgotten) {
   EXPECT_EQ(nodes_.find_node(node), nullptr);
 }
 
+TEST_F(NodeTableTest, RenameOverlapsEveryWalkThatStartsBeforeTheKernelHasFinishedIt) {
+  const KernelNodeId node = look_up_directory(first_parent_, "shot", 20);
+  nodes_.begin_rename(node);
+  nodes_.begin_rename(node);
+  nodes_.finish_rename(node);
+  const RenameCount start_count = nodes_.get_rename_count();
+  EXPECT_TRUE(nodes_.has_rename_since(node, start_count));
+  nodes_.finish_rename(node);
+  EXPECT_TRUE(nodes_.has_rename_since(node, start_count));
+  EXPECT_FALSE(nodes_.has_rename_since(first_parent_, start_count));
+  EXPECT_FALSE(nodes_.has_rename_since(node, nodes_.get_rename_count()));
+}
+
 TEST_F(NodeTableTest, RemotelyMovedDirectoryNeedsAMoveUntilItsLastLocationIsConfirmed) {
   const KernelNodeId node = look_up_directory(first_parent_, "shot", 20);
   EXPECT_EQ(look_up_directory(kRootNode, "shot", 20), node);
