@@ -11,3 +11,6 @@
 **Cost.** A mount can keep about 4,096 names leased instead of 2,048.
 
 **Test.** `MovedDirectoryTest.WorkingDirectoryFollowsAfterManyPathDescriptors` failed 15 of 15 runs before the fix, and none of 20 after it. The report's script passes.
+
+**Still open** for callers that the daemon cannot inspect, as the independent test of this fix found: their `chdir` looks like any other call. No fix was tried.
+`tests/known_bugs/suspects/uninspected_job_stops_following_moves.py` is an expected failure.

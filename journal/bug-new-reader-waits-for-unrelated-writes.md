@@ -9,4 +9,4 @@ At 100 Mbit/s, inserts on another mount failed with "database is locked" in 2 of
 
 **Why it stays open.** It is [the wait of exclusive locks](bug-new-unlock-waits-for-other-files.md). Without it, a write under a shared lock can overwrite the next holder's data, which is worse.
 
-**Test.** `tests/known_bugs/suspects/unlock_blocks_other_processes.py` shows that wait for an exclusive lock.
+**Test.** `tests/known_bugs/suspects/reader_waits_for_unrelated_writes.py` is an expected failure.
