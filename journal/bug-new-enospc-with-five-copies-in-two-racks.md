@@ -1,4 +1,4 @@
-# `ENOSPC` with five copies in two racks
+# `ENOSPC` with five copies in two racks (open)
 
 **Found by** the simulation, with seed 9503188 at 110e0ef.
 
@@ -7,13 +7,9 @@
 **Cause.** `DomainSpace` in `controller/capacity.cpp` spreads copies evenly, at most three to a rack. It computes a capacity of 0 unless each rack has two nodes with space.
 The simulation expects that four copies in one rack and one in the other suffice, and `get_rack_limit` allows that. Release 0.3.0 has the same formula (from reading).
 
-**Fix.** If an even spread over two racks has no space, one rack may take all copies but one. The planner then adds such chunk groups, and the balancer moves the voters off the full nodes by the same rule.
-Without those moves, the admitted changes would use up the full nodes' reserves. Voters return to the second rack when it has space.
-A limit of four at all times was rejected: placement spreads evenly while it can, so `df` would promise space that is not used.
+**Fix.** None. Raising the limit to four was rejected without a trial: it changes `df` and the space checks of drains and rebuilds for every such cluster,
+and it is not known whether the chunk groups would use the added space.
 
-**Cost.** `df` falls to 0 and then rises again. Data written afterwards has one copy in the second rack until that has space.
+**Test.** `FullDiskTest.KnownIssueFiveCopiesFitIfOneNodeOfTheSecondRackHasSpace`. There is no `ENOSPC` with one full node in each rack, or with three replicas.
 
-**Tests.** `FullRackTest.FiveCopiesFitWhileOneNodeOfTheSecondRackHasSpace` failed before, and the seed passes.
-
-**Remaining.** One machine never gets four copies. Several nodes on each of two machines therefore still get the error, which
-`FullDiskTest.KnownIssueFiveCopiesFitIfOneNodeOfTheSecondRackHasSpace` shows: each of its racks is one machine.
+**Failed attempt.** 016d1c3 raised the limit only once an even spread no longer fitted. Voters could then [use up their reserves](bug-new-shared-machine-voters-exhaust-reserve.md), so it was undone.

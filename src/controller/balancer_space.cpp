@@ -28,8 +28,7 @@ void Balancer::move_sets_off_full_nodes() {
   }
 }
 
-// Lack of space puts more copies into one failure domain only as the capacity does: one of two
-// racks may get all but one.
+// Lack of space never puts more copies into one failure domain.
 std::optional<NodeId> Balancer::choose_node_with_more_space(const ReplicaSet& set, NodeId source) {
   // Such a shard takes no new data until it has a member with any space.
   const bool is_blocked_shard =
@@ -37,11 +36,7 @@ std::optional<NodeId> Balancer::choose_node_with_more_space(const ReplicaSet& se
       std::ranges::all_of(*set.members, [&](NodeId node) { return space_.is_full(node); });
   std::vector<NodeId> others = *set.members;
   std::erase(others, source);
-  size_t conflict_limit = placement_.count_domain_conflicts(source, others);
-  if (placement_.get_outer_domain_count() == 2 && !space_.is_cluster_full() &&
-      set.members->size() == map_.replica_count && conflict_limit < others.size()) {
-    conflict_limit = others.size() - 1;
-  }
+  const size_t conflict_limit = placement_.count_domain_conflicts(source, others);
   return choose_replacement(set, source, kNoLoadLimit, [&](NodeId node) {
     return (is_blocked_shard || space_.can_hold(node, set.byte_count)) &&
            placement_.count_domain_conflicts(node, others) <= conflict_limit;

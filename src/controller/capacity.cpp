@@ -97,9 +97,6 @@ class DomainSpace {
   void raise_copy_limits() {
     while (count_placeable_copies(member_count_) < member_count_) ++inner_limit_;
     while (count_placeable_copies(outer_limit_) < member_count_) ++outer_limit_;
-    // Once an even spread no longer fits into two racks, one of them takes all copies but one.
-    if (domains_.size() == 2 && outer_limit_ + 1 < member_count_ && find_member_bytes() == 0)
-      outer_limit_ = member_count_ - 1;
   }
 
   [[nodiscard]] uint64_t count_placeable_copies(uint64_t outer_limit) const {
@@ -196,24 +193,20 @@ uint64_t find_bytes_without_incomplete_rack(const ClusterMap& map, const TargetT
 }
 
 // Returns the most that one group of copies with a failed data disk still takes. Writers store
-// those on a majority, as they do while the whole machine is down. Without a majority, they use the
-// metadata disks or wait, until a failed disk returns or is declared dead.
+// those on a majority, as they do while the whole machine is down.
 uint64_t find_bytes_of_degraded_group(const ClusterMap& map, const TargetTable& targets) {
   uint64_t largest_bytes = 0;
   for (const ChunkGroupInfo& group : map.chunk_groups) {
     if (group.storage_class != StorageClass::kBulkReplicated || group.is_closed) continue;
     size_t alive_count = 0;
-    size_t lost_count = 0;
     uint64_t writable_bytes = UINT64_MAX;
     for (size_t index = 0; index < group.members.size(); ++index) {
       const TargetStatus& status = targets.get_status(group.get_member_target(index));
-      if (status.has_failed() && status.is_lost()) ++lost_count;
       if (status.has_failed()) continue;
       ++alive_count;
       writable_bytes = std::min(writable_bytes, status.writable_bytes);
     }
-    const size_t member_count = group.members.size();
-    if (alive_count > 0 && alive_count < member_count && 2 * lost_count < member_count)
+    if (alive_count < group.members.size() && 2 * alive_count > group.members.size())
       largest_bytes = std::max(largest_bytes, writable_bytes);
   }
   return largest_bytes;

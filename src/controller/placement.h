@@ -49,7 +49,6 @@ class Placement {
                                       size_t member_count) const;
   [[nodiscard]] uint64_t get_load(NodeId node) const { return nodes_[node.value].load; }
   [[nodiscard]] uint64_t get_mean_load() const;
-  [[nodiscard]] size_t get_outer_domain_count() const { return outer_domain_count_; }
 
  private:
   struct NodeLoad {
