@@ -35,11 +35,11 @@ Task<> compare_and_notify(GroupComparison& comparison, std::vector<ChunkGroupId>
 
 // Adds the groups in which a missing chunk was found to `incomplete_groups`. Returns those whose
 // comparison has failed or was not finished in time.
-Task<std::set<ChunkGroupId>> compare_with_faulty_peers(const MaintenanceContext& context,
-                                                       std::vector<ChunkGroupId> groups,
-                                                       std::vector<StorageTarget> ignored_targets,
-                                                       std::set<ChunkGroupId>& incomplete_groups) {
-  GroupComparison comparison(context, [&](ChunkList chunks) {
+Task<std::set<ChunkGroupId>> compare_with_faulty_peers(
+    const MaintenanceContext& context, const std::set<ChunkGroupId>& verified_groups,
+    std::vector<ChunkGroupId> groups, std::vector<StorageTarget> ignored_targets,
+    std::set<ChunkGroupId>& incomplete_groups) {
+  GroupComparison comparison(context, verified_groups, [&](ChunkList chunks) {
     incomplete_groups.insert(chunks.front().group);
     return reject_missing_chunks(std::move(chunks));
   });
@@ -159,7 +159,8 @@ Task<> AntiEntropy::repair_next_groups() {
   }
   std::vector<StorageTarget> absent_targets = list_targets_if(
       context_.peers.get_map(), std::bind_front(&Peers::is_target_absent, &context_.peers));
-  GroupComparison comparison(context_, std::bind_front(&AntiEntropy::restore_chunks, this),
+  GroupComparison comparison(context_, verified_groups_,
+                             std::bind_front(&AntiEntropy::restore_chunks, this),
                              [this] { return active_.is_preempted; });
   std::set<ChunkGroupId> failed_groups =
       co_await comparison.compare_groups(groups, std::move(absent_targets));
@@ -251,11 +252,11 @@ Task<Result<std::vector<ChunkGroupId>>> AntiEntropy::find_incomplete_groups(
     return targets;
   };
   std::vector<StorageTarget> working_targets = list_ignored_targets(/*is_faulty=*/false);
-  GroupComparison comparison(context_, reject_missing_chunks);
+  GroupComparison comparison(context_, verified_groups_, reject_missing_chunks);
   std::set<ChunkGroupId> differing_groups =
       co_await comparison.compare_groups(compared_groups, list_ignored_targets(/*is_faulty=*/true));
   const std::set<ChunkGroupId> uncompared_groups = co_await compare_with_faulty_peers(
-      context_, compared_groups, std::move(working_targets), differing_groups);
+      context_, verified_groups_, compared_groups, std::move(working_targets), differing_groups);
   // If the others counted too, a node with a faulty disk could be neither stopped nor drained.
   std::ranges::set_intersection(uncompared_groups, dependent_groups,
                                 std::inserter(groups, groups.end()));

@@ -183,7 +183,8 @@ Task<Status> GroupComparison::compare_page(GroupPair pair, ChunkList peer_chunks
     if (verdicts[index] == ChunkVerdict::kUnreferenced) {
       record_coverage("chunk.repair_skipped_garbage");
       garbage.emplace_back(missing_chunks[index]).group = pair.peer_group;
-    } else if (verdicts[index] != ChunkVerdict::kUndecided) {
+    } else if (verdicts[index] != ChunkVerdict::kUndecided ||
+               !verified_groups_.contains(pair.own_group)) {
       required_chunks.push_back(missing_chunks[index]);
     }
   }

@@ -28,11 +28,14 @@ class GroupComparison {
   // comparison of that group with that peer.
   using MissingChunkHandler = std::function<Task<Status>(ChunkList)>;
 
-  // Once `should_stop` returns true, the remaining comparisons fail.
+  // Once `should_stop` returns true, the remaining comparisons fail. Outside `verified_groups`,
+  // uncommitted chunks count as missing too: their writer may have counted a copy that is gone.
   GroupComparison(
-      const MaintenanceContext& context, MissingChunkHandler handle_missing_chunks,
+      const MaintenanceContext& context, const std::set<ChunkGroupId>& verified_groups,
+      MissingChunkHandler handle_missing_chunks,
       std::function<bool()> should_stop = [] { return false; })
       : context_(context),
+        verified_groups_(verified_groups),
         handle_missing_chunks_(std::move(handle_missing_chunks)),
         should_stop_(std::move(should_stop)) {}
 
@@ -58,6 +61,7 @@ class GroupComparison {
   Task<Status> compare_page(GroupPair pair, ChunkList peer_chunks);
 
   const MaintenanceContext& context_;
+  const std::set<ChunkGroupId>& verified_groups_;
   MissingChunkHandler handle_missing_chunks_;
   std::function<bool()> should_stop_;
   // In the pair that is being compared.

@@ -278,6 +278,45 @@ TEST_F(HandoverTest, FsckDoesNotReportDamageInDifferentBlocksAsUnreadable) {
   EXPECT_TRUE(is_ok(run_client(read_published_files())));
 }
 
+class UncommittedChunkTest : public HandoverTest {
+ protected:
+  void SetUp() override {
+    ClusterOptions options = make_disk_options(3, 1, 5min);
+    // The upload stays committable throughout the rebuilds.
+    options.node.chunks.maintenance.abandoned_write_delay = 10min;
+    start_with_files(options, 0);
+  }
+
+  // Returns the commit.
+  WriteRequest upload_chunk() {
+    const InodeId inode = run_client(publish_file("/frame", 0)).value();
+    const OpenToken token =
+        run_client(session_->call(OpenRequest{session_->get_id(), {}, inode, kAccessWrite}))
+            .value()
+            .token;
+    const std::string& content = published_files_["/frame"] = std::string(kChunkedFileSize, 'x');
+    const UploadRequest upload{inode, token, {{0, kChunkedFileSize}}, Bytes(content)};
+    return {.inode = inode,
+            .token = token,
+            .upload_receipts = {run_client(session_->call(upload)).value().receipt}};
+  }
+  void replace_and_rebuild_disk(uint32_t node) {
+    replace_disk(node);
+    ASSERT_TRUE(wait_for_status([&](const admin::ClusterStatus& /*status*/) {
+      return set_disk_state(get_first_disk(node), NodeState::kDraining) &&
+             set_disk_state(get_first_disk(node), NodeState::kRemoved);
+    }));
+    ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  }
+};
+
+TEST_F(UncommittedChunkTest, SurvivesTheReplacementOfEveryDisk) {
+  const WriteRequest commit = upload_chunk();
+  for (const uint32_t node : {0, 1, 2}) ASSERT_NO_FATAL_FAILURE(replace_and_rebuild_disk(node));
+  ASSERT_TRUE(is_ok(run_client(session_->call(commit))));
+  expect_intact_files();
+}
+
 class CorruptBlockTest : public HandoverTest {
  protected:
   void corrupt_segments(uint32_t node, uint64_t offset) {
