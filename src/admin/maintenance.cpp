@@ -299,6 +299,20 @@ Status check_survivors(const ClusterStatus& status, const std::vector<NodeId>& l
                     fmt::join(names, ", "));
 }
 
+Status check_awaited_nodes(const ClusterStatus& status, const std::vector<NodeId>& lost_nodes) {
+  std::vector<std::string> names;
+  for (const ShardHealth& shard : status.shards) {
+    if (std::ranges::find_first_of(lost_nodes, shard.awaited_nodes) != lost_nodes.end() &&
+        !awaits_only_lost_nodes(shard, lost_nodes))
+      names.push_back(format_shard_name(shard.shard));
+  }
+  if (names.empty()) return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "shard {} also waits for a node that --lost-node does not name; see 'reelfs status'",
+      fmt::join(names, ", "));
+}
+
 Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
                                                 const std::vector<NodeId>& lost_nodes) {
   std::vector<RecoveryPlan> plans;

@@ -55,6 +55,8 @@ struct RecoveryPlan {
 
 // Fails if a shard that waits only for `lost_nodes` has no surviving replica.
 Status check_survivors(const ClusterStatus& status, const std::vector<NodeId>& lost_nodes);
+// Fails if a shard waits for one of `lost_nodes` and for another node. No plan includes it.
+Status check_awaited_nodes(const ClusterStatus& status, const std::vector<NodeId>& lost_nodes);
 // Returns a plan for each shard that has no leader, waits only for `lost_nodes`, and has a
 // surviving replica. Fails if there is none, or if the controller has no survivor.
 Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,

@@ -39,6 +39,7 @@ Status recover_cluster(const RecoverArguments& arguments) {
                arguments.accepts_data_loss ? "continues" : "would continue", plan.survivor);
   }
   Status survivor_status = admin::check_survivors(status, lost_nodes);
+  if (survivor_status) survivor_status = admin::check_awaited_nodes(status, lost_nodes);
   if (!arguments.accepts_data_loss) {
     if (!survivor_status) fmt::print("{}\n", describe_error(survivor_status.error()));
     return make_error(

@@ -47,6 +47,18 @@ class RecoveryPlanTest : public ClusterTest {
   NodeId survivor_;
 };
 
+TEST_F(RecoveryPlanTest, ShardThatAlsoAwaitsAnUnnamedNodeIsReported) {
+  std::vector<NodeId> lost_nodes{NodeId(1), NodeId(2), NodeId(3)};
+  for (const NodeId node : lost_nodes) cluster_->get_host(node).cut_power();
+  simulator_.run_for(5s);
+  const ClusterStatus status = collect_status();
+  EXPECT_TRUE(is_ok(check_awaited_nodes(status, lost_nodes)));
+  lost_nodes.pop_back();
+  ASSERT_TRUE(is_ok(plan_recovery(status, lost_nodes)));
+  ASSERT_TRUE(is_ok(check_survivors(status, lost_nodes)));
+  EXPECT_TRUE(has_error(check_awaited_nodes(status, lost_nodes), ErrorCode::kUnavailable));
+}
+
 TEST_F(RecoveryPlanTest, ShardWithoutASurvivorDoesNotPreventTheRecoveryOfOthers) {
   ASSERT_NO_FATAL_FAILURE(recover_from_survivor());
   const ClusterStatus status = collect_status();
