@@ -7,9 +7,9 @@
 **Cause.** `DomainSpace` in `controller/capacity.cpp` spreads copies evenly, at most three to a rack. It computes a capacity of 0 unless each rack has two nodes with space.
 The simulation expects that four copies in one rack and one in the other suffice, and `get_rack_limit` allows that. Release 0.3.0 has the same formula (from reading).
 
-**Fix.** None. Raising the limit to four was rejected without a trial: it changes `df` and the space checks of drains and rebuilds for every such cluster,
+**Fix.** None. Raising the limit to four at all times was rejected without a trial: it changes `df` and the space checks of drains and rebuilds for every such cluster,
 and it is not known whether the chunk groups would use the added space.
 
-**Test.** `FullDiskTest.KnownIssueFiveCopiesFitIfOneNodeOfTheSecondRackHasSpace`. There is no `ENOSPC` with one full node in each rack, or with three replicas.
+**Test.** `FullDiskTest.KnownIssueFiveCopiesFitIfOneNodeOfTheSecondRackHasSpace`, whose failure domains are two machines. There is no `ENOSPC` with one full node in each rack, or with three replicas.
 
 **Failed attempt.** 016d1c3 raised the limit only once an even spread no longer fitted. Voters could then [use up their reserves](bug-new-shared-machine-voters-exhaust-reserve.md), so it was undone.
