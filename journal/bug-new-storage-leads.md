@@ -19,7 +19,7 @@ These leads came from reading:
 | An index rebuild prefers a damaged copy in a higher-numbered segment | [Fixed](bug-new-rebuilt-index-prefers-damaged-copy.md). |
 | Reclaiming very fragmented files under a snapshot exceeds the step limit | [Fixed](bug-new-fragmented-orphans-stop-reclamation.md). |
 | A draining node that dies never becomes `dead` | [Open](bug-new-failed-draining-node.md). |
-| `recover` exits with 0 although it skips shards that also await a node that `--lost-node` does not name | Fixed: it names them and exits with 1. `RecoveryPlanTest.ShardThatAlsoAwaitsAnUnnamedNodeIsReported` tests the check, but not the command. |
+| `recover` exits with 0 although it skips shards that also await a node that `--lost-node` does not name | [Fixed](bug-new-recover-skips-shard-silently.md). |
 
 Not examined: other background steps above 12 MiB, the memory of row scans, and a cluster that once stayed at 100% after a disk's replacement.
 
