@@ -1,4 +1,4 @@
-# `fsck` reported a readable last copy as lost
+# `fsck` reports a readable last copy as lost (open)
 
 **Found by** [reading](bug-new-storage-leads.md), and then shown in the simulation. It was not run on real processes.
 
@@ -6,8 +6,7 @@
 
 **Cause.** It examined the blocks only if there was a spare copy or fragment.
 
-**Fix.** From feature version 3 it examines them without one too.
+**Failed attempt.** bd960eb examined them without one too. That [hid lost snapshot data](bug-new-fsck-omits-lost-snapshot-data.md) and
+[left the cluster degraded](bug-new-lost-data-procedure-never-finishes.md), so it was undone.
 
-**Test.** `CorruptBlockTest.FsckReportsTheLastCopyAsUnreadableOnlyIfAReferencedBlockIsCorrupt` failed without the fix.
-
-**Cost.** One more read of such a chunk.
+**Test.** `CorruptBlockTest.KnownIssueFsckIgnoresAnUnreferencedCorruptBlockOfTheLastCopy`.

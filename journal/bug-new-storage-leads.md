@@ -14,7 +14,7 @@ These leads came from reading:
 | Lead | Result |
 |---|---|
 | A partly compacted stripe is released if a client truncates its remainder | [Open](bug-new-recover-loses-partly-compacted-stripe.md). |
-| `fsck` reports a last copy as unreadable when only unreferenced blocks are corrupt | [Fixed](bug-new-fsck-misjudges-last-copy.md). |
+| `fsck` reports a last copy as unreadable when only unreferenced blocks are corrupt | [Open](bug-new-fsck-misjudges-last-copy.md). |
 | A group that returns to a hung disk with a queued handover deletion could lose one copy | Only read. The other disk deletes its copy after `ConfirmCopyRequest`, which reads the hung device. The deletion would have to stay queued while that read succeeds, and anti-entropy would then restore the copy. |
 | An index rebuild prefers a damaged copy in a higher-numbered segment | [Fixed](bug-new-rebuilt-index-prefers-damaged-copy.md). |
 | Reclaiming very fragmented files under a snapshot exceeds the step limit | [Fixed](bug-new-fragmented-orphans-stop-reclamation.md). |

@@ -32,21 +32,17 @@ struct ChunkUse {
 };
 
 // Returns nullopt if the result depends on which blocks are corrupt.
-std::optional<bool> is_chunk_lost(const ChunkUse& use, const std::vector<chunk::CopyReport>& copies,
-                                  FeatureVersion feature_version) {
+std::optional<bool> is_chunk_lost(const ChunkUse& use,
+                                  const std::vector<chunk::CopyReport>& copies) {
   const ptrdiff_t required_count = chunk::is_stripe(use.chunk) ? use.chunk.data_fragment_count : 1;
   const auto possible_count = std::ranges::count(copies, true, &chunk::CopyReport::may_exist);
   if (possible_count >= required_count) return false;
   // A read combines corrupt parts whose damage is in different blocks.
   const auto corrupt_count =
       std::ranges::count(copies, chunk::CopyState::kCorrupt, &chunk::CopyReport::state);
-  // Without a spare part, a read succeeds only if no corrupt block is referenced. That cannot be
-  // checked before feature version 3.
-  const ptrdiff_t minimum_spare_count = feature_version < kFeatureVersion3 ? 1 : 0;
-  const bool may_be_readable =
-      use.chunk.size > required_count * chunk::kBlockSize &&
-      possible_count + corrupt_count >= required_count + minimum_spare_count;
-  if (may_be_readable) return std::nullopt;
+  const bool may_combine = use.chunk.size > required_count * chunk::kBlockSize &&
+                           possible_count + corrupt_count > required_count;
+  if (may_combine) return std::nullopt;
   return true;
 }
 
@@ -154,8 +150,7 @@ class ChunkCheck {
         connection.get_router().get_endpoint(), connection.get_map(), std::move(chunks),
         chunk::kDefaultInspectionTimeout, context_.get_options().maximum_scrub_age);
     for (size_t index = 0; index < uses.size(); ++index) {
-      std::optional<bool> is_lost =
-          is_chunk_lost(uses[index], reports[index], connection.get_map().feature_version);
+      std::optional<bool> is_lost = is_chunk_lost(uses[index], reports[index]);
       if (!is_lost) {
         is_lost = co_await chunk::has_lost_block(connection.get_router().get_endpoint(),
                                                  connection.share_map(), uses[index].slices,

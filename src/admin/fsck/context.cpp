@@ -26,9 +26,12 @@ Task<> visit_next_shards(ShardId& next_shard, std::span<const ShardInfo> shards,
 
 void Context::add_finding(DamageKind kind, std::string description, InodeId file) {
   found_kinds_.insert(kind);
+  const auto is_duplicate = [&](const Finding& finding) {
+    return finding.kind == kind && finding.description == description;
+  };
   if (report_.findings.size() >= std::max<size_t>(options_.maximum_finding_count, 1)) {
     ++report_.omitted_finding_count;
-  } else if (std::ranges::count(report_.findings, description, &Finding::description) == 0) {
+  } else if (std::ranges::none_of(report_.findings, is_duplicate)) {
     report_.findings.push_back({kind, std::move(description), file});
   }
 }
