@@ -234,3 +234,13 @@ The `posix` workloads ran in separate rounds of 30 s, as one command with `--sec
 | `posix:list_directory` | Operations/s | 70,082; 63,588; 70,553 | 37,008; 32,810; 29,636 | 0.47 |
 | `posix:rename_cross_directory` | Operations/s | 3,787; 3,279; 3,840 | 3,541; 3,599; 3,510 | 0.94, within the noise |
 | `posix:publish_frame:4` | Operations/s | 2,887; 2,438; 2,831 | 2,779; 2,665; 2,729 | 0.96, within the noise |
+
+## a2c3cf1 against 0.3.0
+
+Three alternating rounds of three commands of [the comparison with 0.3.0](../docs/benchmarks.md#against-030). In rounds of 22 to 23 s, the virtual CPUs together waited at most 1.4 s for the host.
+
+| Figure | 0.3.0 | a2c3cf1 | Ratio of medians |
+|---|---|---|---|
+| `render`, tasks/s | 130.8; 143.3; 134.3 | 48.8; 49.5; 50.0 | 0.37 |
+| `hot-create`, files/s | 268,851; 282,156; 271,443 | 272,673; 282,703; 272,605 | 1.00 |
+| `hot-publish` over NFS, frames/s | 17,529; 18,779; 17,708 | 14,795; 14,370; 14,259 | 0.81 |
