@@ -282,14 +282,14 @@ TEST_F(HandoverTest, FsckDoesNotReportDamageInDifferentBlocksAsUnreadable) {
 // A chunk can be readable for the live file and unreadable for a snapshot.
 TEST_F(HandoverTest, FsckKeepsFindingsThatDifferOnlyInTheirKind) {
   start_with_files(make_disk_options(3, 1, 60min), 0);
-  const auto add_findings = [&]() -> Task<size_t> {
-    admin::fsck::Context context(cluster_->get_admin_connection(), {});
+  const auto add_findings = [](admin::ClusterConnection& connection) -> Task<size_t> {
+    admin::fsck::Context context(connection, {});
     context.add_finding(admin::DamageKind::kDegradedChunk, "description");
     context.add_finding(admin::DamageKind::kUnreadableChunk, "description");
     context.add_finding(admin::DamageKind::kUnreadableChunk, "description");
     co_return context.get_report().findings.size();
   };
-  EXPECT_EQ(simulator_.run_task(add_findings()), 2);
+  EXPECT_EQ(simulator_.run_task(add_findings(cluster_->get_admin_connection())), 2);
 }
 
 class UncommittedChunkTest : public HandoverTest {
