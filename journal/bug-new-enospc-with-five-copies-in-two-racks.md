@@ -4,7 +4,7 @@
 
 **Symptom.** Seven nodes in racks of four and three have `--replicas 5`. Two nodes of the smaller rack are full. Writes get `ENOSPC`, although five nodes in two racks have space. They still do after 120 s.
 
-**Cause.** `DomainSpace` in `controller/capacity.cpp` spreads copies evenly, at most three to a rack. It computes a capacity of 0 unless each rack has two nodes with space.
+**Cause.** `DomainSpace` in `controller/capacity/capacity.cpp` spreads copies evenly, at most three to a rack. It computes a capacity of 0 unless each rack has two nodes with space.
 The simulation expects that four copies in one rack and one in the other suffice, and `get_rack_limit` allows that. Release 0.3.0 has the same formula (from reading).
 
 **Fix.** None. Raising the limit to four at all times was rejected without a trial: it changes `df` and the space checks of drains and rebuilds for every such cluster,

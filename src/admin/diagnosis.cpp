@@ -7,9 +7,9 @@
 #include <set>
 
 #include "admin/display_text.h"
-#include "controller/group_planner.h"
-#include "controller/node_merge.h"
-#include "controller/voter_count.h"
+#include "controller/commands/node_merge.h"
+#include "controller/placement/group_planner.h"
+#include "controller/placement/voter_count.h"
 #include "topology/erasure_policy.h"
 #include "topology/repair_priority.h"
 

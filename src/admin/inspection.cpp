@@ -2,7 +2,7 @@
 
 #include "admin/path_resolver.h"
 #include "admin/row_scan.h"
-#include "metadata/file/lock_list.h"
+#include "metadata/lock/lock_list.h"
 #include "runtime/concurrency_limit.h"
 
 namespace reelfs::admin {

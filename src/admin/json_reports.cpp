@@ -6,7 +6,7 @@
 #include "admin/fsck.h"
 #include "admin/inspection.h"
 #include "admin/status.h"
-#include "controller/voter_count.h"
+#include "controller/placement/voter_count.h"
 
 namespace reelfs::admin {
 namespace {

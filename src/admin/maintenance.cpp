@@ -6,7 +6,7 @@
 #include "admin/map_change.h"
 #include "chunk/handover_audit.h"
 #include "chunk/peers.h"
-#include "controller/disk_states.h"
+#include "controller/health/disk_states.h"
 #include "controller/requests.h"
 #include "raft/quorum.h"
 #include "server/requests.h"

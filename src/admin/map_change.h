@@ -1,7 +1,7 @@
 #pragma once
 
 #include "admin/cluster_connection.h"
-#include "controller/command_log.h"
+#include "controller/commands/command_log.h"
 
 namespace reelfs::admin {
 

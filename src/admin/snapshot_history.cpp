@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "admin/row_scan.h"
-#include "metadata/file/content_rows.h"
+#include "metadata/content/content_rows.h"
 #include "runtime/concurrency_limit.h"
 
 namespace reelfs::admin {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "admin/map_change.h"
-#include "controller/snapshot_requests.h"
+#include "controller/commands/snapshot_requests.h"
 #include "topology/snapshot_schedule.h"
 
 namespace reelfs::admin {

@@ -5,7 +5,7 @@
 
 #include "admin/diagnosis.h"
 #include "admin/snapshots.h"
-#include "controller/observation.h"
+#include "controller/placement/observation.h"
 #include "raft/quorum.h"
 #include "runtime/concurrency_limit.h"
 #include "server/requests.h"

@@ -8,7 +8,7 @@
 
 #include "admin/cluster_connection.h"
 #include "chunk/inspection.h"
-#include "controller/capacity.h"
+#include "controller/capacity/capacity.h"
 #include "server/requests.h"
 
 namespace reelfs::admin {

@@ -6,7 +6,7 @@
 
 #include "admin/display_text.h"
 #include "admin/status.h"
-#include "controller/voter_count.h"
+#include "controller/placement/voter_count.h"
 #include "topology/repair_priority.h"
 
 namespace reelfs::admin {

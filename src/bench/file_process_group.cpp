@@ -1,6 +1,6 @@
 #include "bench/file_process_group.h"
 
-#include "client/session.h"
+#include "client/session/session.h"
 #include "runtime/wait_for_all.h"
 
 namespace reelfs::bench {

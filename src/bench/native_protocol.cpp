@@ -1,6 +1,6 @@
 #include "bench/native_protocol.h"
 
-#include "client/session.h"
+#include "client/session/session.h"
 
 namespace reelfs::bench {
 namespace {

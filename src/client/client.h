@@ -6,11 +6,11 @@
 #include <string>
 #include <vector>
 
-#include "client/failover_call.h"
-#include "client/memory_budget.h"
-#include "client/node_pool.h"
-#include "client/read_cache.h"
-#include "client/request_router.h"
+#include "client/cache/memory_budget.h"
+#include "client/file/read_cache.h"
+#include "client/routing/failover_call.h"
+#include "client/routing/node_pool.h"
+#include "client/routing/request_router.h"
 #include "protocol/lease_operations.h"
 #include "runtime/task_scope.h"
 #include "runtime/test_hooks.h"

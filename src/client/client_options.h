@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "client/proof_table.h"
+#include "client/session/proof_table.h"
 
 namespace reelfs::client {
 

@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "client/session.h"
+#include "client/session/session.h"
 
 namespace reelfs::client {
 

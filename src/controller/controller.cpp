@@ -1,7 +1,7 @@
 #include "controller/controller.h"
 
+#include "controller/capacity/space_probe.h"
 #include "controller/leader.h"
-#include "controller/space_probe.h"
 #include "topology/space_query.h"
 
 namespace reelfs::controller {

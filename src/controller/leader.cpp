@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "controller/capacity.h"
-#include "controller/disk_states.h"
-#include "controller/planner.h"
+#include "controller/capacity/capacity.h"
+#include "controller/health/disk_states.h"
+#include "controller/placement/planner.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 

@@ -5,11 +5,11 @@
 #include <string>
 #include <vector>
 
-#include "controller/command_log.h"
-#include "controller/disk_table.h"
+#include "controller/commands/command_log.h"
+#include "controller/health/disk_table.h"
+#include "controller/health/node_status.h"
 #include "controller/map_update.h"
-#include "controller/node_status.h"
-#include "controller/request_rates.h"
+#include "controller/placement/request_rates.h"
 #include "protocol/inode_operations.h"
 #include "rpc/method.h"
 

@@ -11,13 +11,13 @@
 #include <filesystem>
 #include <fstream>
 
-#include "fuse/connection_watchdog.h"
 #include "fuse/daemon.h"
-#include "fuse/dispatch.h"
-#include "fuse/node_eviction.h"
-#include "fuse/read_only_export.h"
+#include "fuse/kernel/connection_watchdog.h"
+#include "fuse/nodes/node_eviction.h"
+#include "fuse/operations/dispatch.h"
+#include "fuse/operations/write_operations.h"
+#include "fuse/permissions/read_only_export.h"
 #include "fuse/session_recovery.h"
-#include "fuse/write_operations.h"
 #include "runtime/future.h"
 #include "runtime/real/blocked_signals.h"
 #include "runtime/real/run_on_loop.h"

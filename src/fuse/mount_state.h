@@ -6,23 +6,23 @@
 #include <memory>
 #include <vector>
 
-#include "client/directory_reader.h"
-#include "fuse/background_requests.h"
-#include "fuse/calling_thread.h"
-#include "fuse/directory_relocator.h"
-#include "fuse/file_notifier.h"
-#include "fuse/group_reader.h"
-#include "fuse/invisible_rename_guard.h"
-#include "fuse/kernel_connection.h"
-#include "fuse/killed_callers.h"
-#include "fuse/lookup_history.h"
+#include "client/session/directory_reader.h"
+#include "fuse/caller/calling_thread.h"
+#include "fuse/caller/group_reader.h"
+#include "fuse/caller/killed_callers.h"
+#include "fuse/kernel/background_requests.h"
+#include "fuse/kernel/file_notifier.h"
+#include "fuse/kernel/kernel_connection.h"
 #include "fuse/mount.h"
-#include "fuse/move_watcher.h"
-#include "fuse/node_table.h"
-#include "fuse/permission_refresh.h"
-#include "fuse/placeholder_table.h"
+#include "fuse/nodes/invisible_rename_guard.h"
+#include "fuse/nodes/lookup_history.h"
+#include "fuse/nodes/node_table.h"
+#include "fuse/nodes/snapshot_epochs.h"
+#include "fuse/permissions/permission_refresh.h"
+#include "fuse/relocation/directory_relocator.h"
+#include "fuse/relocation/move_watcher.h"
+#include "fuse/relocation/placeholder_table.h"
 #include "fuse/session_provider.h"
-#include "fuse/snapshot_epochs.h"
 
 namespace reelfs::fuse {
 

@@ -3,7 +3,7 @@
 #include <memory>
 #include <optional>
 
-#include "client/session.h"
+#include "client/session/session.h"
 #include "runtime/future.h"
 
 namespace reelfs::fuse {

@@ -1,13 +1,13 @@
 #pragma once
 
 #include "chunk/chunk_client.h"
+#include "gateway/access/ancestor_finder.h"
+#include "gateway/access/open_token.h"
 #include "gateway/activity_meter.h"
-#include "gateway/ancestor_finder.h"
-#include "gateway/confirmed_reader.h"
-#include "gateway/data_path.h"
-#include "gateway/lease_broker.h"
+#include "gateway/data/data_path.h"
+#include "gateway/lease/confirmed_reader.h"
+#include "gateway/lease/lease_broker.h"
 #include "gateway/namespace_reader.h"
-#include "gateway/open_token.h"
 #include "gateway/request_validation.h"
 #include "metadata/options.h"
 #include "metadata/refusals.h"

@@ -5,9 +5,9 @@
 #include <utility>
 #include <vector>
 
-#include "gateway/confined_request.h"
-#include "gateway/lease_broker.h"
-#include "gateway/map_lease.h"
+#include "gateway/access/confined_request.h"
+#include "gateway/access/map_lease.h"
+#include "gateway/lease/lease_broker.h"
 #include "metadata/directory_router.h"
 #include "protocol/inode_operations.h"
 #include "runtime/read_coalescer.h"

@@ -1,6 +1,6 @@
 #include "metadata/recovery_epoch.h"
 
-#include "metadata/file/write_epochs.h"
+#include "metadata/content/write_epochs.h"
 #include "metadata/inode_allocator.h"
 #include "metadata/leader_context.h"
 #include "raft/types.h"

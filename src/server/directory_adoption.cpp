@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "chunk/store/index_keys.h"
-#include "controller/node_merge.h"
+#include "controller/commands/node_merge.h"
 #include "raft/log/log_identity.h"
 #include "runtime/test_hooks.h"
 #include "server/node_options.h"

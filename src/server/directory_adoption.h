@@ -1,5 +1,5 @@
-// Converts the former data directory of a node into a data disk; see controller/node_merge.h. The
-// functions block, and may be repeated after a crash.
+// Converts the former data directory of a node into a data disk; see
+// controller/commands/node_merge.h. The functions block, and may be repeated after a crash.
 #pragma once
 
 #include "server/data_directory.h"

@@ -1,7 +1,7 @@
 #include "server/lane.h"
 
-#include "controller/load_reporter.h"
-#include "gateway/native_front_end.h"
+#include "controller/health/load_reporter.h"
+#include "gateway/native/native_front_end.h"
 #include "metadata/handlers.h"
 
 namespace reelfs::server {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "controller/requests.h"
-#include "gateway/map_lease.h"
+#include "gateway/access/map_lease.h"
 #include "runtime/wait_for_all.h"
 
 namespace reelfs::server {

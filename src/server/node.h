@@ -3,7 +3,7 @@
 #include <functional>
 #include <memory>
 
-#include "controller/node_status.h"
+#include "controller/health/node_status.h"
 #include "rpc/endpoint.h"
 #include "runtime/process.h"
 #include "server/node_activity.h"

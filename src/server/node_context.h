@@ -6,7 +6,7 @@
 
 #include "chunk/chunk_cache.h"
 #include "chunk/chunk_store_set.h"
-#include "controller/node_status.h"
+#include "controller/health/node_status.h"
 #include "protocol/inode_operations.h"
 #include "server/node_options.h"
 

@@ -1,6 +1,6 @@
 #include "server/node_options.h"
 
-#include "controller/initial_map.h"
+#include "controller/placement/initial_map.h"
 
 namespace reelfs::server {
 

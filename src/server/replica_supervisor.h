@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "controller/node_status.h"
+#include "controller/health/node_status.h"
 #include "server/node_options.h"
 #include "storage/replica_set.h"
 #include "topology/shard_router.h"

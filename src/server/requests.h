@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "controller/node_status.h"
+#include "controller/health/node_status.h"
 #include "rpc/method.h"
 #include "storage/row.h"
 #include "storage/shard_image.h"

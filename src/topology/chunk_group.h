@@ -57,7 +57,7 @@ struct ChunkGroupInfo {
   // The disks of `members` and `leaving_members`. Empty if all of them are kMetadataDisk.
   std::vector<DiskIndex> member_disks;
   std::vector<DiskIndex> leaving_member_disks;
-  // Changes only when a member becomes a data disk; see controller/node_merge.h.
+  // Changes only when a member becomes a data disk; see controller/commands/node_merge.h.
   StorageClass storage_class = StorageClass::kFlashReplicated;
   // Zero unless the group is encoded. The other members store parity.
   uint8_t data_fragment_count = 0;

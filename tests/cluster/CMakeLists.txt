@@ -1,5 +1,5 @@
 # Tests of the reelfs executable, with real processes and mounts.
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS mount/*.cpp nfs/*.cpp operations/*.cpp support/*.cpp)
 add_reelfs_test(cluster_test SOURCES ${sources} CORES_PER_CASE 6 DEPENDS reelfs_history)
 add_dependencies(cluster_test reelfs)
 target_compile_definitions(cluster_test PRIVATE

@@ -14,7 +14,7 @@ if(REELFS_SANITIZERS MATCHES "address")
   set(source_directory ${CMAKE_SOURCE_DIR}/src)
   add_executable(nfs_call_fuzzer nfs_call_fuzzer.cpp ${source_directory}/nfs/wire/call.cpp
     ${source_directory}/nfs/attribute_codec.cpp ${source_directory}/nfs/file_handle.cpp
-    ${source_directory}/runtime/real/record_assembler.cpp)
+    ${source_directory}/runtime/real/network/record_assembler.cpp)
   target_compile_options(nfs_call_fuzzer PRIVATE -fsanitize=fuzzer)
   target_link_options(nfs_call_fuzzer PRIVATE -fsanitize=fuzzer)
   target_link_libraries(nfs_call_fuzzer PRIVATE reelfs_base)

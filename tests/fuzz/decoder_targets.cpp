@@ -4,12 +4,12 @@
 #include <boost/endian/conversion.hpp>
 
 #include "chunk/store/segment_format.h"
-#include "controller/initial_map.h"
+#include "controller/placement/initial_map.h"
 #include "controller/requests.h"
 #include "fuzz/fuzz_targets.h"
 #include "raft/host/wire.h"
 #include "raft/log/segmented_log.h"
-#include "runtime/real/frame_assembler.h"
+#include "runtime/real/network/frame_assembler.h"
 #include "runtime/simulated/simulator.h"
 #include "server/data_directory.h"
 #include "server/node_options.h"

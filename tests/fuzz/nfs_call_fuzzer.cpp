@@ -2,7 +2,7 @@
 #include "base/check.h"
 #include "nfs/attribute_codec.h"
 #include "nfs/wire/call.h"
-#include "runtime/real/record_assembler.h"
+#include "runtime/real/network/record_assembler.h"
 
 namespace reelfs::nfs {
 namespace {

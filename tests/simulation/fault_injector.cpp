@@ -7,7 +7,7 @@
 #include "admin/maintenance.h"
 #include "checker/availability_check.h"
 #include "checker/check_history.h"
-#include "controller/voter_count.h"
+#include "controller/placement/voter_count.h"
 #include "simulation/data_disk_faults.h"
 #include "simulation/topology_faults.h"
 

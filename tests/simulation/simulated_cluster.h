@@ -8,7 +8,7 @@
 #include "admin/fsck.h"
 #include "admin/status.h"
 #include "client/client.h"
-#include "controller/initial_map.h"
+#include "controller/placement/initial_map.h"
 #include "runtime/simulated/simulator.h"
 #include "server/node.h"
 

@@ -6,7 +6,7 @@
 
 #include "admin/snapshots.h"
 #include "base/hash.h"
-#include "client/directory_reader.h"
+#include "client/session/directory_reader.h"
 #include "runtime/test_hooks.h"
 #include "simulation/snapshot_history.h"
 

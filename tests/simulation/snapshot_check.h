@@ -6,7 +6,7 @@
 #include <string>
 
 #include "checker/recorder.h"
-#include "client/session.h"
+#include "client/session/session.h"
 #include "simulation/simulated_cluster.h"
 
 namespace reelfs::simulation {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "admin/maintenance.h"
-#include "controller/placement.h"
+#include "controller/placement/placement.h"
 #include "topology/erasure_policy.h"
 
 namespace reelfs::simulation {

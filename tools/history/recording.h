@@ -9,7 +9,7 @@
 #include "checker/workloads/workload.h"
 #include "history/nfs_probe.h"
 #include "runtime/process.h"
-#include "runtime/real/tcp_record_network.h"
+#include "runtime/real/network/tcp_record_network.h"
 #include "runtime/worker_pool.h"
 
 namespace reelfs::history {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "client/directory_reader.h"
+#include "client/session/directory_reader.h"
 
 namespace reelfs::soak {
 namespace {

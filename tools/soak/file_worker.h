@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "bench/content_pattern.h"
-#include "client/session.h"
+#include "client/session/session.h"
 #include "runtime/simulated/random.h"
 
 namespace reelfs::soak {

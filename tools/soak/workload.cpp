@@ -1,6 +1,6 @@
 #include "soak/workload.h"
 
-#include "client/directory_reader.h"
+#include "client/session/directory_reader.h"
 #include "history/provoke_split.h"
 #include "runtime/wait_for_all.h"
 

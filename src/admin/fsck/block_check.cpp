@@ -1,7 +1,7 @@
 #include <map>
 
 #include "admin/fsck/checks.h"
-#include "metadata/file/content_rows.h"
+#include "metadata/content/content_rows.h"
 
 namespace reelfs::admin::fsck {
 namespace {

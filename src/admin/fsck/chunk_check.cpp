@@ -7,7 +7,7 @@
 #include "chunk/erasure/stripe.h"
 #include "chunk/inspection.h"
 #include "chunk/store/segment_format.h"
-#include "metadata/file/content_rows.h"
+#include "metadata/content/content_rows.h"
 #include "metadata/snapshot/history.h"
 
 namespace reelfs::admin::fsck {

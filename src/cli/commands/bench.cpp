@@ -11,9 +11,9 @@
 #include "cli/commands/commands.h"
 #include "cli/config/client_config.h"
 #include "cli/local_cluster/node_records.h"
+#include "runtime/real/network/tcp_record_network.h"
+#include "runtime/real/network/tcp_socket.h"
 #include "runtime/real/run_on_loop.h"
-#include "runtime/real/tcp_record_network.h"
-#include "runtime/real/tcp_socket.h"
 
 namespace reelfs::cli {
 namespace {

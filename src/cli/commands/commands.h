@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "controller/initial_map.h"
+#include "controller/placement/initial_map.h"
 
 namespace reelfs::cli {
 

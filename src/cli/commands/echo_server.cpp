@@ -1,8 +1,8 @@
 #include "bench/echo_chain.h"
 #include "cli/commands/commands.h"
+#include "runtime/real/network/tcp_record_network.h"
 #include "runtime/real/real_process.h"
 #include "runtime/real/run_on_loop.h"
-#include "runtime/real/tcp_record_network.h"
 #include "runtime/wait_list.h"
 
 namespace reelfs::cli {

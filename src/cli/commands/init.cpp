@@ -3,7 +3,7 @@
 #include "cli/commands/commands.h"
 #include "cli/config/cluster_directory.h"
 #include "failover/host_network.h"
-#include "runtime/real/tcp_socket.h"
+#include "runtime/real/network/tcp_socket.h"
 
 namespace reelfs::cli {
 namespace {

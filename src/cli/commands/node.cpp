@@ -6,7 +6,7 @@
 #include "cli/admin_client.h"
 #include "cli/commands/commands.h"
 #include "cli/config/cluster_directory.h"
-#include "runtime/real/tcp_socket.h"
+#include "runtime/real/network/tcp_socket.h"
 
 namespace reelfs::cli {
 namespace {

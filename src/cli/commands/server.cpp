@@ -10,7 +10,7 @@
 #include "cli/monitoring/monitoring_server.h"
 #include "runtime/real/blocked_signals.h"
 #include "runtime/real/linux_process_memory.h"
-#include "runtime/real/tcp_socket.h"
+#include "runtime/real/network/tcp_socket.h"
 #include "server/node.h"
 
 namespace reelfs::cli {

@@ -7,7 +7,7 @@
 #include "cli/config/common_keys.h"
 #include "cli/config/server_config.h"
 #include "cli/local_files.h"
-#include "controller/placement.h"
+#include "controller/placement/placement.h"
 #include "runtime/real/posix_disk.h"
 #include "server/data_directory.h"
 

@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "cli/config/data_disks.h"
-#include "controller/initial_map.h"
-#include "runtime/real/credentials.h"
-#include "runtime/real/tcp_socket.h"
+#include "controller/placement/initial_map.h"
+#include "runtime/real/network/tcp_socket.h"
+#include "runtime/real/tls/credentials.h"
 
 namespace reelfs::cli {
 

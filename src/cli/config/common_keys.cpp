@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "runtime/real/tcp_socket.h"
+#include "runtime/real/network/tcp_socket.h"
 
 namespace reelfs::cli {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/config/config_reader.h"
-#include "runtime/real/credentials.h"
+#include "runtime/real/tls/credentials.h"
 
 namespace reelfs::cli {
 

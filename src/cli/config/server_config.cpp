@@ -6,8 +6,8 @@
 
 #include "cli/config/common_keys.h"
 #include "cli/local_files.h"
-#include "controller/initial_map.h"
-#include "runtime/real/tcp_record_network.h"
+#include "controller/placement/initial_map.h"
+#include "runtime/real/network/tcp_record_network.h"
 #include "storage/rocksdb_store.h"
 
 namespace reelfs::cli {

@@ -6,7 +6,7 @@
 #include "cli/config/server_config.h"
 #include "cli/local_files.h"
 #include "runtime/real/core_count.h"
-#include "runtime/real/tcp_socket.h"
+#include "runtime/real/network/tcp_socket.h"
 #include "storage/cache_sizes.h"
 
 namespace reelfs::cli {

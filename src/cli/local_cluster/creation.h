@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "cli/local_cluster/node_records.h"
-#include "controller/initial_map.h"
+#include "controller/placement/initial_map.h"
 
 namespace reelfs::cli {
 

@@ -14,7 +14,7 @@
 #include <numeric>
 
 #include "cli/local_files.h"
-#include "runtime/real/tcp_socket.h"
+#include "runtime/real/network/tcp_socket.h"
 
 namespace reelfs::cli {
 namespace {

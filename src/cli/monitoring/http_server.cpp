@@ -6,8 +6,8 @@
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/parser.hpp>
 
-#include "runtime/real/socket_acceptor.h"
-#include "runtime/real/socket_waiter.h"
+#include "runtime/real/network/socket_acceptor.h"
+#include "runtime/real/network/socket_waiter.h"
 
 namespace reelfs::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "controller/node_status.h"
+#include "controller/health/node_status.h"
 #include "server/node_activity.h"
 
 namespace reelfs::cli {

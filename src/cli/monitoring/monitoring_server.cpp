@@ -1,8 +1,8 @@
 #include "cli/monitoring/monitoring_server.h"
 
 #include "cli/monitoring/metrics.h"
+#include "runtime/real/network/tcp_socket.h"
 #include "runtime/real/run_on_loop.h"
-#include "runtime/real/tcp_socket.h"
 
 namespace reelfs::cli {
 namespace {

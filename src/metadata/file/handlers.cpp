@@ -1,10 +1,10 @@
 #include "metadata/file/handlers.h"
 
-#include "metadata/file/chunk_references.h"
-#include "metadata/file/data_operations.h"
-#include "metadata/file/extended_attributes.h"
+#include "metadata/attributes/extended_attributes.h"
+#include "metadata/content/data_operations.h"
 #include "metadata/file/leader_state.h"
-#include "metadata/file/lock_operations.h"
+#include "metadata/lock/lock_operations.h"
+#include "metadata/maintenance/chunk_references.h"
 #include "metadata/service.h"
 
 namespace reelfs::metadata::file {

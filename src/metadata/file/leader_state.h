@@ -2,12 +2,12 @@
 
 #include <array>
 
-#include "metadata/file/background_encoder.h"
-#include "metadata/file/content_maintenance.h"
-#include "metadata/file/lock_reader.h"
-#include "metadata/file/lock_reservations.h"
-#include "metadata/file/release_auditor.h"
-#include "metadata/file/write_epochs.h"
+#include "metadata/content/write_epochs.h"
+#include "metadata/lock/lock_reader.h"
+#include "metadata/lock/lock_reservations.h"
+#include "metadata/maintenance/background_encoder.h"
+#include "metadata/maintenance/content_maintenance.h"
+#include "metadata/maintenance/release_auditor.h"
 
 namespace reelfs::metadata::file {
 

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "metadata/file/content_rows.h"
+#include "metadata/content/content_rows.h"
 #include "protocol/data_operations.h"
 
 namespace reelfs::metadata::file {

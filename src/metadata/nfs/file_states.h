@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "metadata/file/lock_list.h"
+#include "metadata/lock/lock_list.h"
 #include "metadata/nfs/messages.h"
 
 namespace reelfs::metadata::nfs {

@@ -1,4 +1,4 @@
-#include "metadata/file/set_attributes.h"
+#include "metadata/attributes/set_attributes.h"
 
 #include "metadata/operations/operations.h"
 #include "metadata/operations/planner.h"

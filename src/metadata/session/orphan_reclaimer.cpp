@@ -1,8 +1,8 @@
 #include "metadata/session/orphan_reclaimer.h"
 
-#include "metadata/file/content_rows.h"
-#include "metadata/file/reclaim_inode.h"
+#include "metadata/content/content_rows.h"
 #include "metadata/leader_context.h"
+#include "metadata/maintenance/reclaim_inode.h"
 #include "metadata/nfs/messages.h"
 #include "metadata/session/messages.h"
 #include "metadata/space_admission.h"

@@ -7,8 +7,8 @@
 
 #include "base/ids.h"
 #include "base/result.h"
-#include "metadata/file/content_maintenance.h"
 #include "metadata/inode_row.h"
+#include "metadata/maintenance/content_maintenance.h"
 #include "metadata/session/reclamation_cycle_log.h"
 #include "rpc/method.h"
 #include "runtime/task.h"

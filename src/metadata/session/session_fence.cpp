@@ -1,7 +1,7 @@
 #include "metadata/session/session_fence.h"
 
-#include "metadata/file/lock_rows.h"
 #include "metadata/leader_context.h"
+#include "metadata/lock/lock_rows.h"
 #include "raft/types.h"
 #include "runtime/backoff.h"
 #include "runtime/test_hooks.h"

@@ -1,6 +1,6 @@
 #include "metadata/snapshot/snapshot_manager.h"
 
-#include "metadata/file/content_rows.h"
+#include "metadata/content/content_rows.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::snapshot {

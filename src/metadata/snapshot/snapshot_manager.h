@@ -1,7 +1,7 @@
 #pragma once
 
-#include "metadata/file/content_maintenance.h"
 #include "metadata/inode_allocator.h"
+#include "metadata/maintenance/content_maintenance.h"
 #include "metadata/snapshot/messages.h"
 #include "metadata/transaction/participant.h"
 

@@ -16,7 +16,7 @@
 #include "base/hash.h"
 #include "runtime/real/descriptor_limit.h"
 #include "runtime/real/file_descriptor.h"
-#include "runtime/real/io_vectors.h"
+#include "runtime/real/network/io_vectors.h"
 #include "runtime/real/timed_disk_operation.h"
 
 namespace reelfs {

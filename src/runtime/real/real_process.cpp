@@ -11,7 +11,7 @@
 #include "runtime/real/posix_disk.h"
 #include "runtime/real/real_event_loop.h"
 #include "runtime/real/thread_pool.h"
-#include "runtime/real/tls_network.h"
+#include "runtime/real/tls/tls_network.h"
 
 namespace reelfs {
 namespace {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "runtime/process.h"
-#include "runtime/real/credentials.h"
+#include "runtime/real/tls/credentials.h"
 
 namespace reelfs {
 

@@ -7,8 +7,8 @@
 #include <set>
 #include <string>
 
-#include "client/directory_reader.h"
-#include "client/session.h"
+#include "client/session/directory_reader.h"
+#include "client/session/session.h"
 #include "simulation/simulated_cluster.h"
 #include "support/simulated_test.h"
 

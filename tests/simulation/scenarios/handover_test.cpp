@@ -6,7 +6,7 @@
 #include "admin/maintenance.h"
 #include "admin/map_change.h"
 #include "chunk/peers.h"
-#include "controller/snapshot_requests.h"
+#include "controller/commands/snapshot_requests.h"
 #include "simulation/scenarios/handover_fixture.h"
 
 namespace reelfs::simulation {

@@ -2,7 +2,7 @@
 #include <bit>
 #include <deque>
 
-#include "client/directory_reader.h"
+#include "client/session/directory_reader.h"
 #include "metadata/keys.h"
 #include "simulation/scenarios/lease_fixture.h"
 #include "storage/shard_layout.h"

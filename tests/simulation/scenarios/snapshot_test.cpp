@@ -6,7 +6,7 @@
 #include "admin/row_scan.h"
 #include "admin/snapshot_diff.h"
 #include "admin/snapshots.h"
-#include "client/open_file.h"
+#include "client/file/open_file.h"
 #include "client/path.h"
 #include "metadata/snapshot/messages.h"
 #include "simulation/scenarios/file_system_test.h"

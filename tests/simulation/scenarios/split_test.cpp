@@ -1,7 +1,7 @@
 // Directories with several partitions.
 #include <gtest/gtest-spi.h>
 
-#include "client/directory_reader.h"
+#include "client/session/directory_reader.h"
 #include "metadata/damage.h"
 #include "runtime/wait_for_all.h"
 #include "simulation/scenarios/file_system_test.h"

@@ -3,10 +3,10 @@
 
 #include "admin/snapshot_diff.h"
 #include "admin/snapshots.h"
-#include "client/directory_reader.h"
+#include "client/session/directory_reader.h"
+#include "metadata/content/content_rows.h"
 #include "metadata/damage.h"
-#include "metadata/file/content_rows.h"
-#include "metadata/file/lock_list.h"
+#include "metadata/lock/lock_list.h"
 #include "metadata/repair/messages.h"
 #include "unit/admin/fsck_fixture.h"
 

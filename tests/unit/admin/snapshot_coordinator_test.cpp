@@ -1,4 +1,4 @@
-#include "controller/snapshot_coordinator.h"
+#include "controller/commands/snapshot_coordinator.h"
 
 #include "support/cluster_test.h"
 

@@ -5,7 +5,7 @@
 #include "admin/snapshot_diff.h"
 #include "admin/snapshot_history.h"
 #include "admin/snapshots.h"
-#include "client/directory_reader.h"
+#include "client/session/directory_reader.h"
 #include "unit/admin/fsck_fixture.h"
 
 namespace reelfs::admin {

@@ -1,4 +1,4 @@
-#include "client/change_history.h"
+#include "client/file/change_history.h"
 
 #include "runtime/future.h"
 #include "runtime/task_scope.h"

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "client/session.h"
+#include "client/session/session.h"
 #include "support/simulated_test.h"
 
 namespace reelfs::client {

@@ -1,4 +1,4 @@
-#include "client/leader_locator.h"
+#include "client/routing/leader_locator.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "client/write_buffer.h"
+#include "client/file/write_buffer.h"
 #include "runtime/wait_for_all.h"
 #include "unit/client/fake_cluster.h"
 

@@ -1,4 +1,4 @@
-#include "client/proof_table.h"
+#include "client/session/proof_table.h"
 
 #include <gtest/gtest.h>
 

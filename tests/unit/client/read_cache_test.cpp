@@ -1,4 +1,4 @@
-#include "client/read_cache.h"
+#include "client/file/read_cache.h"
 
 #include <deque>
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "client/directory_reader.h"
+#include "client/session/directory_reader.h"
 #include "runtime/wait_for_all.h"
 #include "unit/client/fake_cluster.h"
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "controller/request_rates.h"
+#include "controller/placement/request_rates.h"
 #include "unit/controller/map_fixtures.h"
 
 namespace reelfs::controller {

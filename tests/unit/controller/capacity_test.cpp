@@ -1,4 +1,4 @@
-#include "controller/capacity.h"
+#include "controller/capacity/capacity.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "controller/disk_states.h"
+#include "controller/health/disk_states.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "controller/disk_table.h"
+#include "controller/health/disk_table.h"
 
 #include <gtest/gtest.h>
 

@@ -1,15 +1,15 @@
 // The planning of chunk groups on machines with data disks.
-#include "controller/group_planner.h"
+#include "controller/placement/group_planner.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include "base/codec.h"
 #include "chunk/chunk_reference.h"
-#include "controller/disk_states.h"
-#include "controller/group_membership.h"
-#include "controller/group_schedule.h"
-#include "controller/planner.h"
+#include "controller/health/disk_states.h"
+#include "controller/placement/group_membership.h"
+#include "controller/placement/group_schedule.h"
+#include "controller/placement/planner.h"
 #include "unit/controller/map_fixtures.h"
 
 namespace reelfs::controller {

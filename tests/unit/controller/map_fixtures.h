@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "controller/initial_map.h"
+#include "controller/placement/initial_map.h"
 
 namespace reelfs::controller {
 

@@ -1,12 +1,12 @@
-#include "controller/planner.h"
+#include "controller/placement/planner.h"
 
 #include <gmock/gmock.h>
 
 #include <numeric>
 #include <ranges>
 
-#include "controller/balancer.h"
-#include "controller/capacity.h"
+#include "controller/capacity/capacity.h"
+#include "controller/placement/balancer.h"
 #include "runtime/simulated/random.h"
 #include "unit/controller/map_fixtures.h"
 

@@ -1,4 +1,4 @@
-#include "controller/silent_nodes.h"
+#include "controller/health/silent_nodes.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "controller/slow_nodes.h"
+#include "controller/health/slow_nodes.h"
 
 #include <gmock/gmock.h>
 

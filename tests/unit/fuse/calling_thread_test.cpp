@@ -1,4 +1,4 @@
-#include "fuse/calling_thread.h"
+#include "fuse/caller/calling_thread.h"
 
 #include <absl/strings/match.h>
 #include <fcntl.h>
@@ -9,7 +9,7 @@
 
 #include <array>
 
-#include "fuse/system_call.h"
+#include "fuse/caller/system_call.h"
 #include "runtime/real/file_descriptor.h"
 #include "support/simulated_test.h"
 

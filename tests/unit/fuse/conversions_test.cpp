@@ -1,4 +1,4 @@
-#include "fuse/conversions.h"
+#include "fuse/kernel/conversions.h"
 
 #include <fuse_lowlevel.h>
 #include <gmock/gmock.h>
@@ -6,8 +6,8 @@
 #include <unistd.h>
 
 #include "base/codec.h"
+#include "fuse/caller/group_reader.h"
 #include "fuse/daemon.h"
-#include "fuse/group_reader.h"
 
 namespace reelfs::fuse {
 namespace {

@@ -1,4 +1,4 @@
-#include "fuse/end_readers.h"
+#include "fuse/page_cache/end_readers.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>

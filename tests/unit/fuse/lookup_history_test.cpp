@@ -1,4 +1,4 @@
-#include "fuse/lookup_history.h"
+#include "fuse/nodes/lookup_history.h"
 
 #include <gtest/gtest.h>
 #include <linux/fuse.h>

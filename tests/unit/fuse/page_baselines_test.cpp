@@ -1,4 +1,4 @@
-#include "fuse/page_baselines.h"
+#include "fuse/page_cache/page_baselines.h"
 
 #include <gtest/gtest.h>
 

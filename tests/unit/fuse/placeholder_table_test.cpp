@@ -1,4 +1,4 @@
-#include "fuse/placeholder_table.h"
+#include "fuse/relocation/placeholder_table.h"
 
 #include <gtest/gtest.h>
 #include <linux/fuse.h>

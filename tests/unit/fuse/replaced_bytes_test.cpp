@@ -1,4 +1,4 @@
-#include "fuse/replaced_bytes.h"
+#include "fuse/page_cache/replaced_bytes.h"
 
 #include <gtest/gtest.h>
 

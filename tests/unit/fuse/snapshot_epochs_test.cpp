@@ -1,4 +1,4 @@
-#include "fuse/snapshot_epochs.h"
+#include "fuse/nodes/snapshot_epochs.h"
 
 #include "admin/snapshots.h"
 #include "support/cluster_test.h"

@@ -1,4 +1,4 @@
-#include "fuse/system_call.h"
+#include "fuse/caller/system_call.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

@@ -2,8 +2,8 @@
 #include <random>
 
 #include "admin/snapshots.h"
+#include "client/file/write_buffer.h"
 #include "client/path.h"
-#include "client/write_buffer.h"
 #include "simulation/scenarios/file_system_test.h"
 
 namespace reelfs::gateway {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "chunk/chunk_client.h"
-#include "client/session.h"
+#include "client/session/session.h"
 #include "metadata/keys.h"
 #include "server/requests.h"
 #include "simulation/simulated_cluster.h"

@@ -1,4 +1,4 @@
-#include "metadata/file/attribute_rules.h"
+#include "metadata/attributes/attribute_rules.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "metadata/file/extents.h"
+#include "metadata/content/extents.h"
 
 #include <gtest/gtest.h>
 

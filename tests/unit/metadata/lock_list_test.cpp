@@ -1,4 +1,4 @@
-#include "metadata/file/lock_list.h"
+#include "metadata/lock/lock_list.h"
 
 #include <gtest/gtest.h>
 

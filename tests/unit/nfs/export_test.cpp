@@ -2,7 +2,7 @@
 
 #include "admin/exports.h"
 #include "admin/snapshots.h"
-#include "gateway/client_access.h"
+#include "gateway/access/client_access.h"
 #include "nfs/export_view.h"
 #include "unit/nfs/nfs_test.h"
 

@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "client/open_file.h"
+#include "client/file/open_file.h"
 #include "client/path.h"
 #include "simulation/scenarios/file_system_test.h"
 #include "unit/nfs/nfs_client.h"

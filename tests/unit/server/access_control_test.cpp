@@ -1,7 +1,7 @@
 // What a credential with the role client can and cannot do.
 #include "admin/exports.h"
 #include "admin/snapshots.h"
-#include "client/directory_reader.h"
+#include "client/session/directory_reader.h"
 #include "protocol/conditional_operations.h"
 #include "protocol/export_operations.h"
 #include "restricted_client.h"

@@ -1,7 +1,7 @@
 // Renames between the batches of one listing.
 #include <gtest/gtest-spi.h>
 
-#include "client/directory_reader.h"
+#include "client/session/directory_reader.h"
 #include "support/cluster_test.h"
 
 namespace reelfs::server {

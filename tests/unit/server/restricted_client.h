@@ -6,7 +6,7 @@
 #include <set>
 
 #include "admin/maintenance.h"
-#include "client/directory_reader.h"
+#include "client/session/directory_reader.h"
 #include "metadata/session/messages.h"
 #include "support/add_export.h"
 #include "support/cluster_test.h"

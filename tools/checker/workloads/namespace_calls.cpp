@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "checker/workloads/nfs_calls.h"
-#include "client/directory_reader.h"
+#include "client/session/directory_reader.h"
 
 namespace reelfs::checker {
 namespace {

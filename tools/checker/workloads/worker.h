@@ -5,7 +5,7 @@
 
 #include "checker/recorder.h"
 #include "checker/workloads/mount_access.h"
-#include "client/session.h"
+#include "client/session/session.h"
 #include "nfs_client/operations.h"
 #include "runtime/simulated/random.h"
 

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "checker/history.h"
-#include "client/open_file.h"
+#include "client/file/open_file.h"
 
 namespace reelfs::checker {
 

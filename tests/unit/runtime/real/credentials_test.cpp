@@ -1,4 +1,4 @@
-#include "runtime/real/credentials.h"
+#include "runtime/real/tls/credentials.h"
 
 #include <gmock/gmock.h>
 

@@ -2,10 +2,10 @@
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
+#include "runtime/real/network/socket_acceptor.h"
 #include "runtime/real/posix_disk.h"
 #include "runtime/real/real_process.h"
 #include "runtime/real/run_on_loop.h"
-#include "runtime/real/socket_acceptor.h"
 #include "runtime/real/wait_until.h"
 #include "support/temporary_directory.h"
 

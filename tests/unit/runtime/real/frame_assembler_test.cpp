@@ -1,4 +1,4 @@
-#include "runtime/real/frame_assembler.h"
+#include "runtime/real/network/frame_assembler.h"
 
 #include <gtest/gtest.h>
 

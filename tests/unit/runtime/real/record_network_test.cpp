@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
+#include "runtime/real/network/record_assembler.h"
+#include "runtime/real/network/tcp_record_network.h"
 #include "runtime/real/real_process.h"
-#include "runtime/real/record_assembler.h"
 #include "runtime/real/run_on_loop.h"
-#include "runtime/real/tcp_record_network.h"
 #include "runtime/wait_list.h"
 
 namespace reelfs {

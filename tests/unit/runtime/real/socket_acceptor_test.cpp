@@ -1,4 +1,4 @@
-#include "runtime/real/socket_acceptor.h"
+#include "runtime/real/network/socket_acceptor.h"
 
 #include <gtest/gtest.h>
 

@@ -8,12 +8,12 @@
 #include <deque>
 #include <fstream>
 
-#include "runtime/real/frame_assembler.h"
-#include "runtime/real/openssl_support.h"
+#include "runtime/real/network/frame_assembler.h"
+#include "runtime/real/network/tcp_socket.h"
 #include "runtime/real/real_process.h"
 #include "runtime/real/run_on_loop.h"
-#include "runtime/real/tcp_socket.h"
-#include "runtime/real/tls_context.h"
+#include "runtime/real/tls/openssl_support.h"
+#include "runtime/real/tls/tls_context.h"
 #include "runtime/real/wait_until.h"
 #include "unit/runtime/real/fake_name_service.h"
 

@@ -3,7 +3,7 @@
 
 #include <numeric>
 
-#include "runtime/real/tls_context.h"
+#include "runtime/real/tls/tls_context.h"
 
 namespace reelfs {
 namespace {

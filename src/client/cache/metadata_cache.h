@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <optional>
+#include <string>
+
+#include "client/cache/path_refresher.h"
+#include "client/cache/prefetch_planner.h"
+#include "client/cache/session_lease.h"
+#include "protocol/data_operations.h"
+#include "protocol/inode_operations.h"
+
+namespace reelfs::client {
+
+// Whether a lookup that finds a directory must return its current attributes. A path walk needs
+// only the inode, which stays cached while the directory's entries keep changing.
+// kDirectoryPermissions adds the current mode and owners to that.
+enum class LookupDetail : uint8_t { kCurrentAttributes, kDirectoryPermissions, kDirectoryIdentity };
+
+// Answers one session's reads from memory while it holds the keys that cover them, and sends the
+// other reads to the cluster. Either way they are linearizable.
+class MetadataCache {
+ public:
+  MetadataCache(Client& client, Route& route);
+
+  Task<Result<Attributes>> lookup_entry(LookupRequest request, LookupDetail detail);
+  // Answers a lookup if that needs neither the cluster nor the
+  // supplementary groups, which `request` may omit.
+  std::optional<Result<Attributes>> find_entry_without_groups(const LookupRequest& request,
+                                                              LookupDetail detail);
+  Task<Result<Attributes>> get_attributes(InodeId inode) {
+    return read_attributes(inode, LeaseScope::kContent);
+  }
+  // True if get_attributes would send no request now.
+  bool has_attributes(InodeId inode);
+  Task<Result<Permissions>> get_directory_permissions(InodeId directory);
+  Task<Result<rpc::Empty>> check_access(CheckAccessRequest request);
+  Task<Result<std::string>> read_symlink(InodeId inode);
+  Task<Result<OpenResponse>> open_file(OpenRequest request);
+  // A page with attributes comes from the cluster, and is cached for the lookups that usually
+  // follow. One without them is read again with attributes if such lookups do follow.
+  Task<Result<ReadDirectoryResponse>> read_directory(ReadDirectoryRequest request);
+  // Caches that request.entry does not exist, if that is so, even while its directory changes.
+  Task<> lease_absence(LookupRequest request);
+  [[nodiscard]] PathRefresher& get_path_refresher() { return path_refresher_; }
+  Task<> release_leases() { return lease_.release_lease(); }
+
+  // `handler` gets each key that is recalled or evicted. A cached value does not change before the
+  // handler has finished for its key, or before the lease expires, whichever is first.
+  void add_recall_handler(RecallHandler handler) { recall_handlers_.push_back(std::move(handler)); }
+  [[nodiscard]] const LeasedValues& get_values() const { return values_; }
+
+ private:
+  // The attributes of a split directory are refused while its entries are granted.
+  enum class ReadKind : uint8_t { kEntries, kAttributes };
+  using RefusalSubject = std::pair<InodeId, ReadKind>;
+
+  struct Refusal {
+    Duration duration{};
+    TimePoint end_time;
+  };
+
+  Task<Result<Attributes>> read_attributes(InodeId inode, LeaseScope directory_scope);
+  Task<Result<ReadDirectoryResponse>> read_and_store_page(ReadDirectoryRequest request);
+  // Has no effect without a grant.
+  void store_lookup(const EntryName& name, LeaseScope directory_scope,
+                    const LeasedResponse<Attributes>& response);
+  void store_listed_entries(const ReadDirectoryRequest& request, const ReadDirectoryResponse& page,
+                            const LeaseGrant& grant);
+  // Requires acquire_lease. The caller stores the response at once if it has a grant. A refusal is
+  // recorded for `subject`.
+  template <typename Request>
+  Task<Result<LeasedResponse<typename Request::Response>>> call_with_lease(Request request,
+                                                                           LeaseOptions options,
+                                                                           RefusalSubject subject);
+  // Renews an expired lease only if `inode` is cached.
+  Task<const CachedInode*> revalidate_inode(InodeId inode, LeaseScope directory_scope);
+  [[nodiscard]] bool is_refused(RefusalSubject subject) const;
+  void record_refusal(RefusalSubject subject);
+  // Returns true if the same read was recorded before.
+  bool record_read(InodeId subject, uint64_t read_hash);
+  void handle_recalls(std::span<const LeaseKey> keys);
+
+  Client& client_;
+  Route& route_;
+  LeasedValues values_;
+  MemoryBudget::Reservation reservation_;
+  PrefetchPlanner prefetches_;
+  // Misses, opens and listings without attributes are leased when they are repeated.
+  absl::flat_hash_set<std::pair<InodeId, uint64_t>> recent_reads_;
+  // After a refusal, reads request no keys, and so need not pass through the lease's gateway. The
+  // lookups of a client that does not route directly still request them.
+  absl::flat_hash_map<RefusalSubject, Refusal> refusals_;
+  std::vector<RecallHandler> recall_handlers_;
+  SessionLease lease_;
+  PathRefresher path_refresher_{client_, route_, *this};
+};
+
+}  // namespace reelfs::client

@@ -1,0 +1,78 @@
+#include "client/file/open_inode.h"
+
+#include <algorithm>
+
+#include "client/session/session.h"
+
+namespace reelfs::client {
+
+OpenInode::OpenInode(Session& session, InodeId inode)
+    : session_(session),
+      inode_(inode),
+      write_buffer_(session.get_client().get_write_budget(), *this) {
+  session_.open_inodes_.emplace(inode_, this);
+}
+
+OpenInode::~OpenInode() { session_.open_inodes_.erase(inode_); }
+
+void OpenInode::buffer_write(const std::shared_ptr<const FileAuthority>& authority, uint64_t offset,
+                             std::string_view data) {
+  write_buffer_.add_write(authority, offset, data);
+  if (!std::exchange(has_write_back_task_, true)) {
+    spawn_session_task(write_back_periodically(shared_from_this()));
+  }
+}
+
+Task<Result<uint64_t>> OpenInode::send_write(WriteRequest request) {
+  request.inode = inode_;
+  has_sent_write_ = true;
+  ChangeHistory::PendingChange change(history_);
+  CO_ASSIGN_OR_RETURN(const WriteResponse response, co_await session_.call(std::move(request)));
+  change.record_reply(response.attributes);
+  observe_attributes(response.attributes);
+  co_return response.offset;
+}
+
+void OpenInode::observe_attributes(const Attributes& attributes) {
+  history_.observe_attributes(attributes_, attributes);
+  if (attributes.change_counter > attributes_.change_counter) invalidate_content();
+  if (attributes.change_counter >= attributes_.change_counter) attributes_ = attributes;
+}
+
+Attributes OpenInode::get_merged_attributes() const {
+  Attributes merged = attributes_;
+  const uint64_t buffered_end = write_buffer_.get_end_offset();
+  merged.size = std::max(merged.size, buffered_end);
+  return merged;
+}
+
+Task<Result<std::string>> OpenInode::send_upload(UploadRequest request) {
+  request.inode = inode_;
+  CO_ASSIGN_OR_RETURN(UploadResponse response, co_await session_.call(std::move(request)));
+  session_.get_client().set_upload_size(response.upload_size);
+  co_return std::move(response.receipt);
+}
+
+uint32_t OpenInode::get_upload_size() const {
+  return session_.get_client().get_features().upload_size;
+}
+
+void OpenInode::record_lost_write(ErrorCode code) {
+  // The end of the session has recorded the loss of all buffered writes.
+  if (!session_.has_ended()) session_.get_lost_writes().record_loss(inode_, code);
+}
+
+void OpenInode::spawn_session_task(Task<> task) { session_.scope_.spawn_task(std::move(task)); }
+
+bool OpenInode::should_locate_data() const {
+  return get_upload_size() != 0 && ((attributes_.size > kMaximumTransferSize && !has_sent_write_) ||
+                                    should_force_path("client.locate_any_file"));
+}
+
+// Also keeps the inode held until its last write has a reply.
+Task<> OpenInode::write_back_periodically(std::shared_ptr<OpenInode> self) {
+  co_await self->write_buffer_.write_back_until_empty();
+  self->has_write_back_task_ = false;
+}
+
+}  // namespace reelfs::client

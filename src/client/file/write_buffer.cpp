@@ -1,0 +1,302 @@
+#include "client/file/write_buffer.h"
+
+#include <algorithm>
+#include <set>
+
+#include "runtime/event_loop.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::client {
+namespace {
+
+constexpr size_t kMaximumConcurrentRequests = 16;
+// One commit in flight, and the next.
+constexpr size_t kMaximumActiveSegmentCount = 2 * WriteRequest::kMaximumReceiptCount;
+
+}  // namespace
+
+void WriteBuffer::add_write(const std::shared_ptr<const FileAuthority>& authority, uint64_t offset,
+                            std::string_view data) {
+  if (authority != dirty_authority_) seal_dirty_ranges();
+  dirty_authority_ = authority;
+  last_write_time_ = get_loop().get_time();
+  const size_t piece_size = get_piece_size();
+  while (!data.empty()) {
+    // A sequential writer has left the previous piece.
+    if (offset % piece_size == 0 && dirty_.get_run_size_before(offset) >= kMaximumTransferSize) {
+      seal_windows_below(offset - piece_size, kMaximumInlineResponseSize);
+      seal_window(offset - piece_size, offset, kMaximumInlineResponseSize);
+    }
+    if (dirty_.is_empty()) dirty_time_ = get_loop().get_time();
+    const std::string_view part = data.substr(0, piece_size - offset % piece_size);
+    dirty_.add_write(offset, part, piece_size);
+    offset += part.size();
+    data.remove_prefix(part.size());
+  }
+  if (dirty_.get_byte_count() >= get_unstored_limit() / 2 ||
+      dirty_.get_run_count() >= UploadRequest::kMaximumRangeCount ||
+      should_force_path("client.seal_early")) {
+    seal_dirty_ranges();
+  }
+  reservation_.set_size(dirty_.get_byte_count() + sealed_bytes_);
+  if (!queued_.empty()) start_requests();
+}
+
+bool WriteBuffer::is_full() const {
+  return exceeds_limits() || (!is_empty() && budget_.is_exhausted());
+}
+
+// Waiting for this inode alone keeps an unavailable shard from blocking the writers of others.
+Task<> WriteBuffer::wait_for_capacity() {
+  while (is_full()) {
+    if (!has_segments()) co_return co_await flush_segments();
+    start_requests();
+    if (has_segments()) co_await progress_waiters_.wait();
+  }
+}
+
+void WriteBuffer::start_flush() {
+  seal_dirty_ranges();
+  due_sequence_ = last_sequence_;
+  start_requests();
+}
+
+Task<> WriteBuffer::flush_segments() {
+  start_flush();
+  const uint64_t flushed_sequence = last_sequence_;
+  while (has_segments() &&
+         (active_.empty() ? queued_ : active_).front().sequence <= flushed_sequence) {
+    co_await progress_waiters_.wait();
+  }
+}
+
+Task<> WriteBuffer::write_back_until_empty() {
+  Duration delay = kWriteBackDelay;
+  while (!is_empty()) {
+    const bool was_empty = co_await empty_waiters_.wait_for(delay);
+    delay = dirty_time_ + kWriteBackDelay - get_loop().get_time();
+    // The current piece of a fast stream is younger, and is left to fill.
+    if (delay <= Duration()) seal_dirty_ranges();
+    if (dirty_.is_empty()) delay = kWriteBackDelay;
+    if (was_empty) continue;
+    // Receipts must not expire behind a slow upload.
+    is_commit_overdue_ = !active_.empty() && active_.front().sequence <= due_sequence_;
+    due_sequence_ = last_sequence_;
+    start_requests();
+  }
+}
+
+uint64_t WriteBuffer::get_end_offset() const {
+  uint64_t end_offset = dirty_.is_empty() ? 0 : dirty_.get_end();
+  for (const std::list<Segment>* segments : {&active_, &queued_}) {
+    for (const Segment& segment : *segments) {
+      end_offset = std::max(end_offset, segment.content.get_end());
+    }
+  }
+  return end_offset;
+}
+
+size_t WriteBuffer::get_piece_size() const {
+  return can_upload() ? sender_.get_upload_size() : kMaximumTransferSize;
+}
+
+size_t WriteBuffer::get_unstored_limit() const {
+  return std::max(kMinimumUnstoredBytes, kUnstoredPieceCount * get_piece_size());
+}
+
+bool WriteBuffer::exceeds_limits() const {
+  const size_t byte_count = dirty_.get_byte_count() + sealed_bytes_;
+  return byte_count >= kMaximumBufferedBytes ||
+         byte_count - uploaded_bytes_ >= get_unstored_limit() ||
+         queued_.size() >= kMaximumActiveSegmentCount;
+}
+
+bool WriteBuffer::must_precede(const Segment& earlier, const Segment& later) const {
+  return earlier.content.get_begin() < later.content.get_end() &&
+         std::min(later.content.get_begin(), sender_.get_committed_size()) <
+             earlier.content.get_end();
+}
+
+void WriteBuffer::seal_dirty_ranges() {
+  if (dirty_.is_empty()) return;
+  const size_t byte_count = dirty_.get_byte_count();
+  const bool fits_one_write =
+      byte_count <= kMaximumTransferSize && dirty_.get_end() - dirty_.get_begin() == byte_count;
+  const bool can_share_commit =
+      !active_.empty() && active_.back().state >= SegmentState::kAwaitsUpload;
+  const bool forces_upload = should_force_path("client.upload_small_write");
+  if (fits_one_write && !can_share_commit && !forces_upload) {
+    queue_segment(dirty_.take_ranges(0, kMaximumFileSize), SegmentState::kAwaitsWrite);
+  }
+  seal_windows_below(kMaximumFileSize, forces_upload ? 0 : kMaximumInlineResponseSize);
+}
+
+void WriteBuffer::seal_windows_below(uint64_t end, uint64_t inline_end) {
+  const uint64_t window_size = can_upload() ? UploadRequest::kWindowSize : kMaximumTransferSize;
+  while (!dirty_.is_empty() && dirty_.get_begin() < end) {
+    const uint64_t begin = dirty_.get_begin() / window_size * window_size;
+    seal_window(begin, std::min(begin + window_size, end), inline_end);
+  }
+}
+
+void WriteBuffer::seal_window(uint64_t begin, uint64_t end, uint64_t inline_end) {
+  PackedRanges content = dirty_.take_ranges(begin, end);
+  auto range = content.ranges.begin();
+  for (; range != content.ranges.end() && (!can_upload() || range->get_end() <= inline_end);
+       ++range) {
+    queue_segment({{*range}, content.data.get_slice(0, range->length)}, SegmentState::kAwaitsWrite);
+    content.data = content.data.get_slice(range->length);
+  }
+  content.ranges.erase(content.ranges.begin(), range);
+  if (!content.ranges.empty()) queue_segment(std::move(content), SegmentState::kAwaitsUpload);
+}
+
+void WriteBuffer::queue_segment(PackedRanges content, SegmentState state) {
+  sealed_bytes_ += content.data.size();
+  queued_.push_back({++last_sequence_, dirty_authority_, std::move(content), state});
+}
+
+// A request can complete inside spawn_task, and then calls this again.
+void WriteBuffer::start_requests() {
+  if (std::exchange(is_starting_requests_, true)) return;
+  while (try_start_request()) {
+  }
+  is_starting_requests_ = false;
+}
+
+bool WriteBuffer::try_start_request() {
+  while (!queued_.empty() && active_.size() < kMaximumActiveSegmentCount &&
+         active_.size() - uploaded_count_ < kMaximumConcurrentRequests) {
+    active_.splice(active_.end(), queued_, queued_.begin());
+  }
+  // A failed commit leaves more than kMaximumConcurrentRequests segments to be written.
+  size_t request_count = 0;
+  for (auto segment = active_.begin();
+       segment != active_.end() && request_count < kMaximumConcurrentRequests; ++segment) {
+    if (segment->state == SegmentState::kAwaitsUpload) {
+      scope_.spawn_task(upload_segment(segment));
+      return true;
+    }
+    if (segment->state == SegmentState::kAwaitsWrite &&
+        std::none_of(active_.begin(), segment,
+                     [&](const Segment& earlier) { return must_precede(earlier, *segment); })) {
+      scope_.spawn_task(write_segment(segment));
+      return true;
+    }
+    if (segment->state != SegmentState::kUploaded) ++request_count;
+  }
+  std::vector<SegmentIterator> segments = select_commit();
+  if (segments.empty()) return false;
+  scope_.spawn_task(commit_segments(std::move(segments)));
+  return true;
+}
+
+std::vector<WriteBuffer::SegmentIterator> WriteBuffer::select_commit() {
+  if (is_committing_ || uploaded_count_ == 0) return {};
+  std::vector<SegmentIterator> selected;
+  std::vector<const Segment*> skipped;
+  std::set<uint64_t> window_indexes;
+  size_t range_count = 0;
+  bool awaits_due_upload = !queued_.empty() && queued_.front().sequence <= due_sequence_;
+  bool is_urgent =
+      is_commit_overdue_ || budget_.is_exhausted() || uploaded_bytes_ >= kMaximumCommitBytes;
+  for (auto segment = active_.begin(); segment != active_.end(); ++segment) {
+    if (segment->state == SegmentState::kUploading) {
+      awaits_due_upload |= segment->sequence <= due_sequence_;
+    }
+    is_urgent |= segment->state == SegmentState::kAwaitsWrite;
+    if (segment->state != SegmentState::kUploaded ||
+        std::ranges::any_of(skipped,
+                            [&](const Segment* other) { return must_precede(*other, *segment); })) {
+      skipped.push_back(&*segment);
+      continue;
+    }
+    window_indexes.insert(segment->content.get_begin() / UploadRequest::kWindowSize);
+    range_count += segment->content.ranges.size();
+    if (selected.size() == WriteRequest::kMaximumReceiptCount ||
+        window_indexes.size() > WriteRequest::kMaximumUploadWindowCount ||
+        range_count > UploadRequest::kMaximumRangeCount ||
+        (!selected.empty() && segment->authority != selected.front()->authority)) {
+      return selected;
+    }
+    selected.push_back(segment);
+  }
+  const bool is_due =
+      !selected.empty() && selected.front()->sequence <= due_sequence_ && !awaits_due_upload;
+  return is_urgent || is_due ? selected : std::vector<SegmentIterator>();
+}
+
+Task<> WriteBuffer::write_segment(SegmentIterator segment) {
+  segment->state = SegmentState::kWriting;
+  Bytes remaining = segment->content.data;
+  for (FileRange range : segment->content.ranges) {
+    while (range.length > 0) {
+      const uint32_t length = std::min(range.length, kMaximumTransferSize);
+      Result<uint64_t> result =
+          co_await sender_.send_write({.credentials = segment->authority->credentials,
+                                       .token = segment->authority->token,
+                                       .offset = range.offset,
+                                       .data = remaining.get_slice(0, length)});
+      if (!result) {
+        record_coverage("client.buffered_write_failed");
+        sender_.record_lost_write(result.error().code);
+      }
+      remaining = remaining.get_slice(length);
+      range = {range.offset + length, range.length - length};
+    }
+  }
+  remove_segment(segment);
+  handle_progress();
+}
+
+Task<> WriteBuffer::upload_segment(SegmentIterator segment) {
+  segment->state = SegmentState::kUploading;
+  Result<std::string> receipt = co_await sender_.send_upload({.token = segment->authority->token,
+                                                              .ranges = segment->content.ranges,
+                                                              .data = segment->content.data});
+  if (receipt) {
+    segment->receipt = std::move(*receipt);
+    segment->state = SegmentState::kUploaded;
+    uploaded_bytes_ += segment->content.data.size();
+    ++uploaded_count_;
+  } else {
+    // Only the shard decides whether an error such as kNoSpace is final.
+    record_coverage("client.upload_failed");
+    segment->state = SegmentState::kAwaitsWrite;
+  }
+  handle_progress();
+}
+
+Task<> WriteBuffer::commit_segments(std::vector<SegmentIterator> segments) {
+  is_committing_ = true;
+  is_commit_overdue_ = false;
+  const FileAuthority& authority = *segments.front()->authority;
+  WriteRequest request{.credentials = authority.credentials, .token = authority.token};
+  for (const SegmentIterator& segment : segments) {
+    request.upload_receipts.push_back(std::move(segment->receipt));
+  }
+  const bool is_committed = (co_await sender_.send_write(std::move(request))).has_value();
+  record_coverage(is_committed ? "client.uploads_committed" : "client.upload_commit_refused");
+  for (const SegmentIterator& segment : segments) {
+    uploaded_bytes_ -= segment->content.data.size();
+    --uploaded_count_;
+    segment->state = SegmentState::kAwaitsWrite;
+    if (is_committed || is_bug_planted("client.drop_refused_uploads")) remove_segment(segment);
+  }
+  is_committing_ = false;
+  handle_progress();
+}
+
+void WriteBuffer::remove_segment(SegmentIterator segment) {
+  sealed_bytes_ -= segment->content.data.size();
+  reservation_.set_size(dirty_.get_byte_count() + sealed_bytes_);
+  active_.erase(segment);
+}
+
+void WriteBuffer::handle_progress() {
+  progress_waiters_.notify_all();
+  if (is_empty()) empty_waiters_.notify_all();
+  start_requests();
+}
+
+}  // namespace reelfs::client

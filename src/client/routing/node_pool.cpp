@@ -1,0 +1,122 @@
+#include "client/routing/node_pool.h"
+
+#include <algorithm>
+
+#include "protocol/inode_operations.h"
+#include "runtime/backoff.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::client {
+namespace {
+
+// TCP repairs a lost segment after 200 ms or more. Failing a connection for that would send its
+// whole window again, which adds to the congestion that caused the loss.
+constexpr int kBulkSilenceTimeoutFactor = 4;
+// A blocked call has up to three attempts, whose probes would otherwise be 24 packets per second.
+constexpr Duration kProbePause = 750ms;
+constexpr int kMaximumTimeoutFactor = 32;
+constexpr int kTimeoutDecayDivisor = 8;
+constexpr Duration kFirstProbeDelay = 250ms;
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kProbeTimeout = 1s;
+// How long a node is suspected if it is not probed.
+constexpr Duration kUnprobedSuspicionDuration = 10s;
+// Each suspicion moves the retries to one more node, which costs that node a handshake. Without a
+// limit on their rate, the clients of a restarting cluster would connect to all of its nodes.
+constexpr Duration kSuspicionInterval = 1s;
+constexpr int kSuspicionBurstCount = 2;
+
+}  // namespace
+
+NodePool::NodePool(Network& network, const ClientOptions& options, ProofTable& proofs)
+    : options_(options),
+      proofs_(proofs),
+      endpoint_(network, {.silence_timeout = options.silence_timeout,
+                          .probe_pause = kProbePause,
+                          .on_late_answer = [this] { double_timeouts(); }}),
+      bulk_endpoint_(network,
+                     {.silence_timeout = kBulkSilenceTimeoutFactor * options.silence_timeout}),
+      selector_(options.addresses, options.preferred_address) {}
+
+void NodePool::set_directory(const NodeDirectory& directory) {
+  if (options_.discovers_nodes && !directory.addresses.empty()) {
+    selector_.set_members(directory.addresses);
+  }
+  metadata_lane_count_ = std::max<uint16_t>(directory.metadata_lane_count, 1);
+  data_lane_count_ = directory.data_lane_count;
+}
+
+void NodePool::refuse_revoked_nodes(std::vector<Revocation> revocations) {
+  std::ranges::sort(revocations);
+  const auto check_server = [revocations =
+                                 std::move(revocations)](const PeerIdentity& identity) -> Status {
+    if (!is_revoked(revocations, identity)) return {};
+    return make_error(ErrorCode::kUnavailable, "the certificate of server '{}' is revoked",
+                      identity.name);
+  };
+  endpoint_.set_admission_check(check_server);
+  bulk_endpoint_.set_admission_check(check_server);
+}
+
+bool NodePool::are_all_seeds_untrusted(const Route& route, CallTraits traits) {
+  return !options_.addresses.empty() &&
+         std::ranges::all_of(options_.addresses, [&](const std::string& address) {
+           return get_channel(address, route, traits).is_peer_untrusted();
+         });
+}
+
+rpc::Channel& NodePool::get_channel(const std::string& address, const Route& route,
+                                    CallTraits traits) {
+  const uint64_t lane_key = traits.shard ? traits.shard->value : route.seed;
+  const uint64_t lane = traits.is_bulk && data_lane_count_ > 0
+                            ? metadata_lane_count_ + route.seed % data_lane_count_
+                            : lane_key % metadata_lane_count_;
+  return (traits.is_bulk ? bulk_endpoint_ : endpoint_)
+      .get_channel(address, LaneIndex(static_cast<uint16_t>(lane)),
+                   traits.is_bulk ? rpc::TrafficClass::kBulk : rpc::TrafficClass::kMetadata);
+}
+
+// Under overload every node seems silent. With fixed timeouts, the clients would discard each reply
+// and open further connections, until nothing is served.
+void NodePool::double_timeouts() {
+  record_coverage("client.timeouts_doubled");
+  endpoint_.set_silence_timeout(std::min(2 * endpoint_.get_silence_timeout(),
+                                         kMaximumTimeoutFactor * options_.silence_timeout));
+}
+
+void NodePool::reduce_timeouts(Duration sufficient_timeout) {
+  const Duration timeout = endpoint_.get_silence_timeout();
+  const Duration excess = timeout - std::max(sufficient_timeout, options_.silence_timeout);
+  if (excess > Duration()) endpoint_.set_silence_timeout(timeout - excess / kTimeoutDecayDivisor);
+}
+
+// If every client probed every failed node, each node would get a handshake from every client in
+// its first second after a restart.
+void NodePool::suspect_node(size_t node_index, const Route& route) {
+  if (selector_.is_suspected(node_index)) return;
+  const TimePoint now = get_loop().get_time();
+  const bool requires_probe = uses_all_lanes_ || selector_.is_home_node(route, node_index);
+  if (!requires_probe && suspicion_budget_time_ > now + kSuspicionBurstCount * kSuspicionInterval)
+    return;
+  selector_.set_suspected(node_index, true);
+  record_coverage("client.suspected_node");
+  if (!requires_probe)
+    suspicion_budget_time_ = std::max(suspicion_budget_time_, now) + kSuspicionInterval;
+  scope_.spawn_task(restore_node_later(node_index, route, requires_probe));
+}
+
+Task<> NodePool::restore_node_later(size_t node_index, Route route, bool requires_probe) {
+  co_await sleep_for(add_jitter(requires_probe ? kFirstProbeDelay : kUnprobedSuspicionDuration));
+  while (requires_probe && selector_.is_suspected(node_index) && selector_.is_member(node_index)) {
+    // The probe is a read that needs a quorum, so a node in a minority fails it.
+    CheckAccessRequest request{.inode = kRootInode};
+    proofs_.attach_proofs(request);
+    const auto reply =
+        co_await get_channel(node_index, route).call(std::move(request), kProbeTimeout);
+    if (reply || !is_transient(reply.error().code)) break;
+    co_await sleep_for(add_jitter(kProbeInterval));
+  }
+  restore_node(node_index);
+}
+
+}  // namespace reelfs::client

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "client/client_options.h"
+#include "client/routing/call_traits.h"
+#include "client/routing/node_selector.h"
+#include "protocol/session_operations.h"
+#include "rpc/endpoint.h"
+#include "runtime/task_scope.h"
+#include "topology/revocation.h"
+
+namespace reelfs::client {
+
+// A client's connections to the nodes, and the health of those nodes.
+class NodePool {
+ public:
+  NodePool(Network& network, const ClientOptions& options, ProofTable& proofs);
+
+  void set_directory(const NodeDirectory& directory);
+  // Closes the connections to the servers among `revocations`, and sends nothing on new ones.
+  void refuse_revoked_nodes(std::vector<Revocation> revocations);
+  [[nodiscard]] const NodeSelector& get_selector() const { return selector_; }
+
+  // Called when the client starts to route directly. It then probes every suspected node.
+  void use_all_lanes() { uses_all_lanes_ = true; }
+  [[nodiscard]] bool uses_all_lanes() const { return uses_all_lanes_; }
+  rpc::Endpoint& get_metadata_endpoint() { return endpoint_; }
+  rpc::Channel& get_channel(const std::string& address, const Route& route, CallTraits traits);
+  rpc::Channel& get_channel(size_t node_index, const Route& route, CallTraits traits = {}) {
+    return get_channel(selector_.get_address(node_index), route, traits);
+  }
+  bool are_all_seeds_untrusted(const Route& route, CallTraits traits);
+
+  // Avoids a node at which a request of `route` has failed.
+  void suspect_node(size_t node_index, const Route& route);
+  void restore_node(size_t node_index) { selector_.set_suspected(node_index, false); }
+  NodeHealth& get_health(size_t node_index) { return selector_.get_health(node_index); }
+  // Returns what late answers have added to ClientOptions::silence_timeout.
+  [[nodiscard]] Duration get_timeout_extension() const {
+    return endpoint_.get_silence_timeout() - options_.silence_timeout;
+  }
+  // Called for each reply, with the timeout that its latency suggests.
+  void reduce_timeouts(Duration sufficient_timeout);
+
+ private:
+  void double_timeouts();
+  Task<> restore_node_later(size_t node_index, Route route, bool requires_probe);
+
+  const ClientOptions& options_;
+  ProofTable& proofs_;
+  rpc::Endpoint endpoint_;
+  rpc::Endpoint bulk_endpoint_;
+  NodeSelector selector_;
+  uint16_t metadata_lane_count_ = 1;
+  uint16_t data_lane_count_ = 0;
+  bool uses_all_lanes_ = false;
+  // Advances by kSuspicionInterval with each unprobed suspicion.
+  TimePoint suspicion_budget_time_;
+  TaskScope scope_;
+};
+
+}  // namespace reelfs::client

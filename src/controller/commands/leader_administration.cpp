@@ -1,0 +1,136 @@
+// The part of Leader that changes the map at the request of an administrator.
+#include "controller/commands/node_merge.h"
+#include "controller/health/disk_states.h"
+#include "controller/leader.h"
+#include "controller/placement/planner.h"
+
+namespace reelfs::controller {
+
+Task<Result<CommandId>> Leader::handle_request(IssueCommandIdRequest /*request*/) {
+  co_return CommandId{leadership_->get_term(), ++issued_command_count_};
+}
+
+std::optional<Status> Leader::find_command_outcome(CommandId command) const {
+  return command == CommandId() ? std::nullopt : command_log_.find_outcome(command);
+}
+
+Task<Status> Leader::run_command(CommandId command, std::function<Status(ClusterMap&)> change,
+                                 CommandStage stage) {
+  if (command == CommandId()) co_return co_await change_map(std::move(change));
+  const Semaphore::Permit permit = co_await command_mutex_.acquire();
+  if (stage == CommandStage::kReceived) {
+    if (const std::optional<Status> outcome = find_command_outcome(command)) co_return *outcome;
+  }
+  Status outcome;
+  std::optional<CommandLog> new_log;
+  const auto store_outcome = [&](storage::View& view) {
+    new_log = command_log_;
+    new_log->record_outcome(command, outcome);
+    view.put_row(kCommandLogKey, *new_log);
+    return Status();
+  };
+  outcome = co_await change_map_and_rows(std::move(change), store_outcome);
+  if (!outcome && is_transient(outcome.error().code)) co_return outcome;
+  // A late copy must not do what the first one refused or found to be unnecessary.
+  if (!new_log || !outcome) CO_RETURN_IF_ERROR(co_await leadership_->execute_step(store_outcome));
+  command_log_ = std::move(*new_log);
+  co_return outcome;
+}
+
+Task<Result<NodeId>> Leader::handle_request(AddNodeRequest request) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  CO_RETURN_IF_ERROR(co_await run_command(request.command, [&](ClusterMap& map) -> Status {
+    RETURN_IF_ERROR(add_node(map, request.address, request.failure_domain));
+    return {};
+  }));
+  const std::vector<NodeInfo>& nodes = get_map().nodes;
+  const auto node =
+      std::ranges::find(nodes.rbegin(), nodes.rend(), request.address, &NodeInfo::address);
+  // After a forced recovery, the controller can adopt a map without the node.
+  if (node == nodes.rend()) co_return make_error(ErrorCode::kSupersededRequest);
+  co_return node->id;
+}
+
+Task<Result<rpc::Empty>> Leader::handle_request(SetNodeStateRequest request) {
+  return change_membership(request.command, [request](ClusterMap& map,
+                                                      const Observation& observation) {
+    return set_node_state(map, observation, request.node, request.state, request.accepts_data_loss);
+  });
+}
+
+Task<Result<rpc::Empty>> Leader::handle_request(SetDiskStateRequest request) {
+  return change_membership(request.command,
+                           [request](ClusterMap& map, const Observation& observation) {
+                             return set_disk_state(map, observation, request.target, request.state,
+                                                   request.accepts_data_loss);
+                           });
+}
+
+Task<Result<rpc::Empty>> Leader::handle_request(MergeNodeRequest request) {
+  return change_membership(
+      request.command, [request](ClusterMap& map, const Observation& observation) {
+        return (request.should_finish ? finish_node_merge : prepare_node_merge)(
+            map, observation, request.node, request.target);
+      });
+}
+
+Task<Result<rpc::Empty>> Leader::change_membership(
+    CommandId command, std::function<Status(ClusterMap&, const Observation&)> change) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  if (!has_awaited_node_reports()) {
+    co_return make_error(ErrorCode::kUnavailable, "the controller is waiting for node reports");
+  }
+  CO_RETURN_IF_ERROR(co_await run_command(
+      command, [&](ClusterMap& map) { return change(map, observe_cluster()); }));
+  co_return rpc::Empty{};
+}
+
+Task<Result<MapVersion>> Leader::handle_request(ChangeExportsRequest request) {
+  co_return co_await confirm_map_change(run_command(request.command, [&](ClusterMap& map) {
+    const std::vector<Export> previous_exports = map.exports;
+    std::erase_if(map.exports,
+                  [&](const Export& entry) { return entry.path == request.removed_path; });
+    Status status = request.added ? add_export(map.exports, *request.added) : Status();
+    if (map.exports != previous_exports && map.feature_version >= kFeatureVersion3) {
+      ++map.export_change_count;
+      record_former_exports(map.former_exports, previous_exports, map.exports);
+    }
+    return status;
+  }));
+}
+
+Task<Result<MapVersion>> Leader::handle_request(CreateSnapshotRequest request) {
+  return confirm_map_change(snapshots_.create_snapshot(std::move(request)));
+}
+
+Task<Result<MapVersion>> Leader::handle_request(ChangeSnapshotsRequest request) {
+  return confirm_map_change(snapshots_.change_catalog(std::move(request)));
+}
+
+Task<Result<MapVersion>> Leader::handle_request(AnnounceRecoveryRequest request) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  // An adopted map would replace this change, and those of the administrator's next commands.
+  while (leadership_->is_active() && !has_map_of_epoch()) co_await map_changed_.wait();
+  co_return co_await confirm_map_change(change_map([&request](ClusterMap& map) {
+    if (map.feature_version >= kFeatureVersion2) map.recovery_nonce = get_loop().generate_random();
+    if (map.feature_version >= kFeatureVersion3) map.lost_shards = request.lost_shards;
+    return Status();
+  }));
+}
+
+Task<Result<MapVersion>> Leader::confirm_map_change(Task<Status> change) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  CO_RETURN_IF_ERROR(co_await change);
+  // A request that changes nothing commits nothing, and a deposed leader would not notice.
+  CO_RETURN_IF_ERROR(co_await leadership_->confirm_step({}));
+  co_return get_map().version;
+}
+
+Task<Result<rpc::Empty>> Leader::handle_request(RevokeCredentialRequest request) {
+  CO_RETURN_IF_ERROR(co_await wait_for_map());
+  CO_RETURN_IF_ERROR(co_await change_map(
+      [&](ClusterMap& map) { return add_revocation(map.revocations, request.revocation); }));
+  co_return rpc::Empty{};
+}
+
+}  // namespace reelfs::controller

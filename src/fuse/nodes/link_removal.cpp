@@ -1,0 +1,48 @@
+#include "fuse/nodes/link_removal.h"
+
+#include "fuse/page_cache/write_back.h"
+
+namespace reelfs::fuse {
+
+struct HeldInode {
+  std::shared_ptr<client::Session> session;
+  std::shared_ptr<client::OpenInode> inode;
+};
+
+namespace {
+
+Task<> count_link_removal(MountState& state, KernelNodeId id) {
+  ++state.nodes.get_node(id).link_removal_count;
+  co_await state.file_notifier.wait_for_inode_lock(id);
+  if (KernelNode* node = state.nodes.find_node(id)) --node->link_removal_count;
+}
+
+std::shared_ptr<HeldInode> hold_if_referenced(const Request& request, const KernelNode& node) {
+  const std::shared_ptr<client::Session>& session = request.get_session();
+  if ((!node.may_have_hidden_reference && !node.last_attributes) || !node.link_observation ||
+      node.link_observation->session != session->get_id()) {
+    return nullptr;
+  }
+  return std::make_shared<HeldInode>(
+      session, session->hold_found_inode(node.inode, node.link_observation->round_count));
+}
+
+}  // namespace
+
+Task<Status> run_link_removal(Request& request, InodeId inode, Task<Status> removal) {
+  MountState& state = request.get_state();
+  const std::optional<KernelNodeId> id = state.nodes.find_file(inode);
+  if (id && (state.nodes.get_node(*id).file_size.has_readable_handle() ||
+             has_writable_handle(state, *id))) {
+    state.requests.spawn_task(count_link_removal(state, *id));
+  }
+  auto held_inode = id ? hold_if_referenced(request, state.nodes.get_node(*id)) : nullptr;
+  CO_RETURN_IF_ERROR(convert_stale_to_not_found(co_await std::move(removal)));
+  KernelNode* node = held_inode ? state.nodes.find_node(*id) : nullptr;
+  // An inotify watch keeps a node that has another link.
+  if (node != nullptr && !node->may_have_other_dentry && !node->may_have_other_parent)
+    node->held_inode = std::move(held_inode);
+  co_return Status();
+}
+
+}  // namespace reelfs::fuse

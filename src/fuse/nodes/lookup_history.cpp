@@ -1,0 +1,215 @@
+#include "fuse/nodes/lookup_history.h"
+
+#include <linux/fuse.h>
+
+#include <cstring>
+
+#include "fuse/caller/calling_thread.h"
+#include "fuse/caller/kernel_stack.h"
+
+namespace reelfs::fuse {
+namespace {
+
+constexpr size_t kThreadsPerGeneration = 16384;
+
+}  // namespace
+
+void RecentLookups::add_lookup(Lookup lookup) {
+  // The kernel looks a name up twice if its cached entry is stale.
+  if (last.name != lookup.name) previous = std::move(last);
+  last = std::move(lookup);
+}
+
+ResolvedName RecentLookups::resolve_name(KernelName name) const {
+  for (const Lookup* lookup : {&last, &previous}) {
+    if (lookup->name != name) continue;
+    const bool has_node =
+        lookup->directory_reply.value_or(DirectoryReply::kRetry) != DirectoryReply::kRetry;
+    return {std::move(name), has_node ? lookup->inode : InodeId()};
+  }
+  return {std::move(name)};
+}
+
+void LookupHistory::ThreadState::add_lookup(RecentLookups::Lookup lookup) {
+  if (names_since_getattr == 0 || lookups.last.name != lookup.name) ++names_since_getattr;
+  lookup.is_second_name = names_since_getattr > 1;
+  lookups.add_lookup(std::move(lookup));
+}
+
+Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
+                                        const Attributes& attributes) {
+  const bool is_directory = attributes.type == FileType::kDirectory;
+  ThreadState& thread = obtain_thread(thread_id);
+  const bool follows_lookup = thread.names_since_getattr > 0;
+  thread.add_lookup({name, attributes.inode});
+  if (is_directory && thread.system_call && thread.system_call->is_rename()) {
+    thread.rename_call = *thread.system_call;
+    thread.lookups.last.permissions = get_permissions(attributes);
+  }
+  const bool repeats_inode = thread.lookups.previous.inode == attributes.inode &&
+                             !thread.lookups.previous.precedes_getattr;
+  std::optional<SystemCall> retried_call;
+  // The destination of a rename onto itself repeats a name, and so does the walk of a stale dentry.
+  bool may_be_intermediate = false;
+  if (is_directory && thread.retry &&
+      (thread.retry->name == name.name ||
+       (follows_lookup && thread.retry->system_call.may_delete_directory()))) {
+    retried_call = thread.retry->system_call;
+    may_be_intermediate = thread.retry->name != name.name && !thread.lookups.last.is_second_name;
+  }
+  // A directory that was found under its old name in an earlier call needs no alias.
+  const bool may_repeat_source =
+      repeats_inode && (!is_directory || thread.lookups.last.is_second_name);
+  if (!may_repeat_source && !retried_call) co_return false;
+  // All threads outside the mount's PID namespace have the id 0, so their order shows nothing.
+  const bool is_second_name = thread.lookups.last.is_second_name && thread_id != 0;
+  const SystemCall call(co_await read_system_call(thread_id));
+  if (may_be_intermediate &&
+      !KernelStack(call.is_known() ? read_kernel_stack(thread_id) : "").is_lookup_outside_walk())
+    co_return false;
+  const bool is_rename = call.is_decoded() ? call.is_rename() : is_second_name;
+  co_return call == retried_call || (may_repeat_source && is_rename);
+}
+
+void LookupHistory::record_reply(pid_t thread_id, DirectoryReply reply, bool ends_call) {
+  ThreadState& thread = obtain_thread(thread_id);
+  thread.lookups.last.ends_call = ends_call;
+  thread.lookups.last.directory_reply = reply;
+  thread.has_directory_lookup = true;
+}
+
+void LookupHistory::record_refusal(pid_t thread_id, ErrorCode code) {
+  record_reply(thread_id, DirectoryReply::kRefusedNode);
+  obtain_thread(thread_id).lookups.last.refusal = code;
+}
+
+std::optional<RecentLookups::Lookup> LookupHistory::take_directory_lookup(pid_t thread_id) {
+  ThreadState* thread = find_thread(thread_id);
+  if (thread == nullptr || !std::exchange(thread->has_directory_lookup, false)) return std::nullopt;
+  return thread->lookups.last;
+}
+
+RecentLookups LookupHistory::take_lookups(pid_t thread_id) {
+  RecentLookups lookups = std::exchange(obtain_thread(thread_id).lookups, {});
+  // All threads outside the mount's PID namespace have the id 0.
+  if (thread_id == 0) return {};
+  return lookups;
+}
+
+Task<> LookupHistory::begin_retry(pid_t thread_id, std::string name) {
+  SystemCall call(co_await read_system_call(thread_id));
+  obtain_thread(thread_id).retry = Retry{std::move(name), std::move(call)};
+}
+
+Task<> LookupHistory::begin_create_retry(pid_t thread_id, KernelName name, Attributes attributes) {
+  co_await begin_retry(thread_id, "");
+  Retry& retry = *obtain_thread(thread_id).retry;
+  if (retry.system_call.is_decoded())
+    retry.conflict = std::make_unique<CreateConflict>(std::move(name), attributes);
+}
+
+std::optional<Attributes> LookupHistory::find_create_conflict(pid_t thread_id,
+                                                              const KernelName& name) {
+  const std::optional<Retry>& retry = obtain_thread(thread_id).retry;
+  if (!retry || !retry->conflict || retry->conflict->name != name) return std::nullopt;
+  return retry->conflict->attributes;
+}
+
+// The kernel checks the parent for the rights to search and to write.
+bool LookupHistory::CreateConflict::record_getattr(KernelNodeId node) {
+  if (start_getattr_count == 0) start_node = node;
+  return node != start_node || ++start_getattr_count <= (node == name.parent ? 2 : 1);
+}
+
+void LookupHistory::record_retry(pid_t thread_id, SystemCall call,
+                                 const RecentLookups::Lookup& lookup) {
+  const bool is_rmdir = call.is_removal() && call.may_delete_directory();
+  obtain_thread(thread_id).retry =
+      Retry{is_rmdir ? lookup.name.name : "", std::move(call),
+            lookup.ends_call ? std::optional(lookup.name) : std::nullopt};
+}
+
+void LookupHistory::end_retry_at(pid_t thread_id, const KernelName& name) {
+  std::optional<Retry>& retry = obtain_thread(thread_id).retry;
+  if (retry && retry->last_component == name) retry.reset();
+}
+
+bool LookupHistory::is_retried_call(pid_t thread_id, const SystemCall& call) {
+  const ThreadState* thread = find_thread(thread_id);
+  return thread != nullptr && thread->retry && thread->retry->system_call == call;
+}
+
+InodeId LookupHistory::find_rename_source(pid_t thread_id, const KernelName& destination) {
+  const ThreadState& thread = obtain_thread(thread_id);
+  const RecentLookups::Lookup& last = thread.lookups.last;
+  return thread.names_since_getattr > 0 && last.name != destination ? last.inode : InodeId();
+}
+
+std::optional<Permissions> LookupHistory::take_rename_permissions(pid_t thread_id,
+                                                                  const SystemCall& call,
+                                                                  InodeId inode) {
+  ThreadState& thread = obtain_thread(thread_id);
+  if (!call.is_rename() || call != thread.rename_call || !thread.lookups.last.is_second_name)
+    return std::nullopt;
+  for (RecentLookups::Lookup* lookup : {&thread.lookups.last, &thread.lookups.previous}) {
+    if (lookup->inode == inode) return std::exchange(lookup->permissions, std::nullopt);
+  }
+  return std::nullopt;
+}
+
+Task<SystemCall> LookupHistory::obtain_system_call(pid_t thread_id) {
+  if (const std::optional<SystemCall>& call = obtain_thread(thread_id).system_call) co_return *call;
+  SystemCall call(co_await read_system_call(thread_id));
+  ThreadState& thread = obtain_thread(thread_id);
+  thread.system_call = call;
+  if (call.is_known() && thread.retry && thread.retry->system_call != call) thread.retry.reset();
+  co_return call;
+}
+
+void LookupHistory::record_request(const char* request) {
+  fuse_in_header header = {};
+  std::memcpy(&header, request, sizeof(header));
+  ThreadState* thread = find_thread(static_cast<pid_t>(header.pid));
+  // Auditing and security modules read extended attributes during a walk.
+  if (thread == nullptr || header.opcode == FUSE_READLINK || header.opcode == FUSE_GETXATTR) return;
+  const auto last_getattr_node = std::exchange(thread->last_getattr_node, std::nullopt);
+  thread->has_repeated_getattr = last_getattr_node == KernelNodeId(header.nodeid) &&
+                                 (header.opcode == FUSE_GETATTR || thread->has_repeated_getattr);
+  if (header.opcode == FUSE_LOOKUP) return;
+  thread->names_since_getattr = 0;
+  thread->system_call.reset();
+  thread->missing_name.reset();
+  if (header.opcode != FUSE_GETATTR) {
+    thread->retry.reset();
+    thread->has_directory_lookup = false;
+    return;
+  }
+  thread->last_getattr_node = KernelNodeId(header.nodeid);
+  thread->lookups.last.precedes_getattr = true;
+  if (thread->retry && thread->retry->conflict &&
+      !thread->retry->conflict->record_getattr(*thread->last_getattr_node)) {
+    thread->retry->conflict.reset();
+  }
+}
+
+LookupHistory::ThreadState* LookupHistory::find_thread(pid_t thread_id) {
+  for (auto* threads : {&current_threads_, &older_threads_}) {
+    const auto position = threads->find(thread_id);
+    if (position != threads->end()) return &position->second;
+  }
+  return nullptr;
+}
+
+LookupHistory::ThreadState& LookupHistory::obtain_thread(pid_t thread_id) {
+  if (current_threads_.size() >= kThreadsPerGeneration) {
+    older_threads_ = std::exchange(current_threads_, {});
+  }
+  const auto [position, is_new] = current_threads_.try_emplace(thread_id);
+  if (is_new) {
+    if (auto older = older_threads_.extract(thread_id))
+      position->second = std::move(older.mapped());
+  }
+  return position->second;
+}
+
+}  // namespace reelfs::fuse

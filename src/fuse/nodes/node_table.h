@@ -1,0 +1,225 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/stat.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <utility>
+#include <vector>
+
+#include "client/session/report_tracker.h"
+#include "fuse/page_cache/kernel_file_size.h"
+#include "fuse/page_cache/page_cache_state.h"
+#include "fuse/permissions/kernel_permissions.h"
+#include "protocol/types.h"
+
+namespace reelfs::fuse {
+
+// The kernel's name for one of its inodes, called a node id in FUSE.
+using KernelNodeId = StrongId<struct KernelNodeIdTag, uint64_t>;
+inline constexpr KernelNodeId kRootNode{1};
+
+// When an inode was last seen to have a link; see client::OpenOptions::round_count_before_lookup.
+struct LinkObservation {
+  SessionId session;
+  client::RoundCount round_count;
+};
+
+struct KernelName {
+  KernelNodeId parent;
+  std::string name;
+
+  friend bool operator==(const KernelName&, const KernelName&) = default;
+  template <typename Hash>
+  // NOLINTNEXTLINE(readability-identifier-naming)
+  friend Hash AbslHashValue(Hash hash, const KernelName& name) {
+    return Hash::combine(std::move(hash), name.parent, name.name);
+  }
+};
+
+// A name of a rename or a removal.
+struct ResolvedName {
+  KernelName name;
+  // The directory that the kernel found under `name`, or InodeId() for a file or an alias. Nothing
+  // if that is unknown.
+  std::optional<InodeId> directory;
+};
+
+// The components of a path below the root.
+struct KernelPath {
+  std::vector<std::string> names;
+  std::vector<KernelNodeId> nodes;
+};
+
+// Counts the changes of a directory's parent that the mount has seen.
+using LocationVersion = StrongId<struct LocationVersionTag, uint64_t>;
+
+// Counts the renames of directories that the kernel has finished.
+using RenameCount = StrongId<struct RenameCountTag, uint64_t>;
+
+enum class RelocationOutcome : uint8_t {
+  kRelocated,
+  // The mount point has been detached, another mount covers the path, or the daemon may not search
+  // it.
+  kUnreachable,
+  kFailed,
+};
+
+struct KernelDirectory {
+  void add_recent_thread(pid_t thread_id);
+
+  // Where the directory was last seen. Unused for the root.
+  KernelName location;
+  // Names under other parents, at any of which the kernel may still have its only dentry.
+  std::vector<KernelName> former_locations;
+  // The value of `location` before its last change.
+  KernelName previous_location;
+  LocationVersion version;
+  // See NodeTable::begin_rename.
+  uint32_t pending_rename_count = 0;
+  RenameCount last_rename;
+  RelocationOutcome last_relocation = RelocationOutcome::kRelocated;
+  // The last threads that got a reply with which the kernel can move or detach the dentry.
+  std::vector<pid_t> recent_threads;
+  InodeId parent_inode = kRootInode;
+  // The last ones that the kernel was told.
+  Attributes attributes;
+  // The current series of getattrs for permission checks; see directory_attributes.h.
+  uint64_t permission_check_count = 0;
+  TimePoint permission_check_time;
+  // A walk that enters a mount point sends no request for it.
+  bool may_be_mount_point = false;
+  uint32_t handle_count = 0;
+  // See ReadDirectoryRequest. Only a mount whose root is squashed obtains it.
+  Proof listing_proof;
+};
+
+struct HeldInode;
+
+struct KernelNode {
+  // Requires a directory.
+  [[nodiscard]] bool may_be_directory_in_use() const {
+    return may_have_hidden_reference || directory->handle_count > 0;
+  }
+
+  InodeId inode;
+  uint64_t lookup_count = 0;
+  // The thread whose next request is the permission check that follows its create, or 0.
+  pid_t creating_thread = 0;
+  // See link_removal.h.
+  uint32_t link_removal_count = 0;
+  // It may be a working directory, a mount point or the target of an O_PATH descriptor, or an
+  // ancestor of one.
+  bool may_have_hidden_reference = false;
+  // Its snapshot was deleted, and `inode` now belongs to another.
+  bool has_reused_tag = false;
+  // Unused for a directory.
+  KernelName last_file_name;
+  // It has had several links, or a lookup has found it outside the parent of last_file_name.
+  bool may_have_other_parent = false;
+  // Lookups have found the file under several names, so the kernel may have a dentry for each.
+  bool may_have_other_dentry = false;
+  // See link_removal.h.
+  std::shared_ptr<HeldInode> held_inode;
+  // Null for other types.
+  std::unique_ptr<KernelDirectory> directory;
+  // Null unless the node is a symbolic link that stands for a directory; see moved_directory.h.
+  std::unique_ptr<std::string> placeholder_target;
+  // The last ones that the kernel was told, if a file can be in use without a FUSE handle.
+  std::unique_ptr<struct stat> last_attributes;
+  std::optional<LinkObservation> link_observation;
+  // See wait_for_unsent_write.
+  std::shared_ptr<Notification> blocked_lock_wait;
+  PageCacheState page_cache;
+  KernelFileSize file_size;
+  KernelPermissions permissions;
+};
+
+// The inodes that the kernel knows. Each has one node, apart from aliases: nodes that stand in for
+// it in one call. The directories below an alias are aliases too.
+class NodeTable {
+ public:
+  NodeTable();
+
+  // Counts one reply that tells the kernel that `name` refers to `inode`.
+  KernelNodeId add_lookup(const KernelName& name, const Attributes& attributes);
+  // Counts one reply with a new node, which no later lookup returns.
+  KernelNodeId add_alias(const KernelName& name, const Attributes& attributes);
+  void forget_lookups(KernelNodeId id, uint64_t lookup_count);
+  void mark_hidden_reference(KernelNodeId id);
+  // Sets KernelNode::has_reused_tag of the nodes with `tag`. No lookup returns them again.
+  void invalidate_snapshot(SnapshotTag tag);
+  // Records that `name` refers to no directory.
+  void remove_name(const KernelName& name) { directories_by_name_.erase(name); }
+  // These mirror a change that the kernel has made itself. An unknown directory is taken from the
+  // last lookup of its name by any thread. The kernel disables a deleted node, so no lookup returns
+  // that again.
+  void apply_removal(const ResolvedName& entry);
+  void apply_rename(const ResolvedName& source, const ResolvedName& destination, bool is_exchange);
+
+  // True if the kernel may have the directory `inode` under another node than `parent`.
+  [[nodiscard]] bool needs_move(InodeId inode, KernelNodeId parent) const;
+  [[nodiscard]] bool has_former_location(InodeId inode) const;
+  // True if the directory `inode` was last seen elsewhere than at `name`, whose parent may be an
+  // alias.
+  [[nodiscard]] bool has_other_location(InodeId inode, const KernelName& name) const;
+  // Includes `id`, and may include forgotten nodes.
+  [[nodiscard]] std::vector<KernelNodeId> list_possible_ancestors(KernelNodeId id) const;
+  [[nodiscard]] bool may_be_ancestor(KernelNodeId ancestor, KernelNodeId descendant) const;
+  // False only if the table has the whole path of `file`, and that does not include `directory`.
+  [[nodiscard]] bool may_contain_file(InodeId directory, KernelNodeId file) const;
+  // Records that the directory `inode` belongs at `name`, or below the proper node of a parent that
+  // is an alias. Returns its node, or nothing if it or that parent has none.
+  std::optional<KernelNodeId> expect_location(InodeId inode, const KernelName& name);
+  // Records that the kernel has the node under the parent of `version`.
+  void confirm_location(KernelNodeId id, LocationVersion version);
+  // Records that the kernel has the node at `name`, which can be older than its location.
+  void record_dentry_location(KernelNodeId id, const KernelName& name);
+  // The kernel moves the dentry of `id` between these two calls, after the reply to a rename.
+  void begin_rename(KernelNodeId id) { ++get_directory(id).pending_rename_count; }
+  void finish_rename(KernelNodeId id);
+  [[nodiscard]] RenameCount get_rename_count() const { return rename_count_; }
+  // True if a rename may move the dentry of `id` after get_rename_count has returned `start_count`.
+  [[nodiscard]] bool has_rename_since(KernelNodeId id, RenameCount start_count) const;
+  // Returns nothing if the locations form a loop, or one of them is known to be out of date.
+  [[nodiscard]] std::optional<KernelPath> find_path(KernelNodeId id) const;
+
+  // The kernel sends only ids that it has not forgotten. The reference is valid until it forgets.
+  [[nodiscard]] KernelNode& get_node(KernelNodeId id);
+  [[nodiscard]] KernelDirectory& get_directory(KernelNodeId id) { return *get_node(id).directory; }
+  [[nodiscard]] KernelNode* find_node(KernelNodeId id);
+  [[nodiscard]] std::optional<KernelNodeId> find_inode(InodeId inode) const;
+  // Returns the node of `inode`, which is not a directory, while the kernel knows it.
+  [[nodiscard]] std::optional<KernelNodeId> find_file(InodeId inode) const;
+  [[nodiscard]] std::optional<KernelNodeId> find_directory(InodeId inode) const;
+  // Returns the node that was last seen at `name`, if it may still be there.
+  [[nodiscard]] std::optional<KernelNodeId> find_directory(const KernelName& name) const;
+  // Returns that node, or else the last one that has left `name`. A lookup can still hold its
+  // dentry.
+  [[nodiscard]] std::optional<KernelNodeId> find_recent_directory(const KernelName& name) const;
+  [[nodiscard]] const KernelDirectory* find_directory_state(KernelNodeId id) const;
+  [[nodiscard]] bool is_alias(KernelNodeId id) { return find_inode(get_node(id).inode) != id; }
+  [[nodiscard]] std::vector<KernelNodeId> list_nodes() const;
+  // Includes the inodes of aliases.
+  [[nodiscard]] std::vector<InodeId> list_inodes() const;
+  [[nodiscard]] size_t get_node_count() const { return nodes_.size(); }
+
+ private:
+  [[nodiscard]] std::optional<KernelNodeId> find_resolved_node(const ResolvedName& entry) const;
+  void set_location(KernelNodeId id, const KernelName& name, bool has_kernel_moved);
+  // Without `parent` it removes all of them.
+  void remove_former_locations(KernelNodeId id, std::optional<KernelNodeId> parent);
+  void remove_from_indexes(KernelNodeId id);
+
+  std::unordered_map<uint64_t, KernelNode> nodes_;
+  absl::flat_hash_map<InodeId, KernelNodeId> ids_by_inode_;
+  absl::flat_hash_map<KernelName, KernelNodeId> directories_by_name_;
+  absl::flat_hash_map<KernelName, KernelNodeId> directories_by_previous_name_;
+  KernelNodeId last_id_ = kRootNode;
+  RenameCount rename_count_;
+};
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,241 @@
+// The FUSE operations on attributes, extended attributes and the whole file system.
+#include <absl/cleanup/cleanup.h>
+#include <sys/xattr.h>
+
+#include "fuse/kernel/conversions.h"
+#include "fuse/nodes/directory_attributes.h"
+#include "fuse/operations/dispatch.h"
+#include "fuse/page_cache/file_growth.h"
+#include "fuse/page_cache/short_read.h"
+#include "fuse/page_cache/size_refresh.h"
+#include "fuse/page_cache/write_back.h"
+#include "fuse/permissions/squashed_access.h"
+#include "fuse/relocation/moved_directory.h"
+
+namespace reelfs::fuse {
+namespace {
+
+// The server stores only this namespace. Refusing the others here saves a round trip for each of
+// the kernel's and ls's queries for capabilities, labels and ACLs.
+Status check_attribute_namespace(std::string_view name) {
+  if (!name.starts_with("user.")) return make_error(ErrorCode::kNotSupported);
+  return {};
+}
+
+// A `capacity` of zero asks for the size of the value.
+Status reply_with_value(Request& request, std::string_view value, size_t capacity) {
+  if (capacity == 0) {
+    fuse_reply_xattr(request.take_handle(), value.size());
+    return {};
+  }
+  if (value.size() > capacity) return make_error(ErrorCode::kOutOfRange);
+  request.reply_with_data(value);
+  return {};
+}
+
+// The kernel follows a create with a permission check for no rights, which needs no round trip.
+std::optional<Attributes> find_created_attributes(Request& request, KernelNodeId id) {
+  KernelNode& node = request.get_state().nodes.get_node(id);
+  if (node.creating_thread == 0 || node.creating_thread != request.get_thread_id())
+    return std::nullopt;
+  node.creating_thread = 0;
+  return request.get_session()->find_open_attributes(node.inode);
+}
+
+// git and rsync rely on a modification time that does not change again without a new write.
+Task<Result<Attributes>> read_committed_attributes(Request& request, KernelNodeId node) {
+  const InodeId inode = request.get_inode(node);
+  co_await request.get_session()->flush_inode(inode);
+  co_return co_await request.get_session()->get_attributes(inode);
+}
+
+// The request on whose behalf the daemon opens the file can hold its pages and its inode lock.
+Task<Status> serve_own_getattr(Request& request, KernelNodeId node) {
+  CO_ASSIGN_OR_RETURN(Attributes attributes,
+                      co_await request.get_session()->get_attributes(request.get_inode(node)));
+  prepare_lowering_reply(request.get_state(), node, attributes);
+  request.reply_with_attributes(node, attributes);
+  co_return Status();
+}
+
+// The kernel passes a handle when it needs only the size for a read or a seek, and none for stat.
+Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_handle) {
+  PermissionRefresher& refresher = request.get_state().permission_refresher;
+  const pid_t thread_id = request.get_thread_id();
+  if (!has_handle) CO_RETURN_IF_ERROR(co_await check_squashed_access(request, node));
+  if (request.get_state().nodes.get_node(node).directory) {
+    if (refresher.is_refreshing_thread(thread_id)) {
+      CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                          co_await read_directory_permissions(request, node));
+      request.reply_with_attributes(node, attributes);
+      co_return Status();
+    }
+    if (const auto attributes = find_root_attributes_for_daemon(request, node)) {
+      request.reply_with_attributes(node, *attributes);
+      co_return Status();
+    }
+    CO_RETURN_IF_ERROR(co_await finish_directory_lookup(request, node, ""));
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await read_directory_attributes(request, node));
+    // The servers have no permissions of a removed directory.
+    if (attributes.link_count > 0)
+      co_await refresher.refresh_if_changed(thread_id, node, attributes);
+    request.reply_with_attributes(node, attributes);
+    co_return Status();
+  }
+  if (const std::optional<Attributes> attributes = find_created_attributes(request, node)) {
+    co_await announce_file_size(request, node, *attributes);
+    request.reply_with_attributes(node, *attributes);
+    co_return Status();
+  }
+  if (!has_handle && is_own_thread(thread_id) && !refresher.is_refreshing_thread(thread_id)) {
+    co_return co_await serve_own_getattr(request, node);
+  }
+  if (has_handle) {
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await request.get_session()->get_attributes(request.get_inode(node)));
+    co_await announce_file_size(request, node, attributes);
+    request.get_state().nodes.get_node(node).file_size.get_readers().add_thread(thread_id);
+    request.reply_with_attributes(node, attributes);
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(Attributes attributes, co_await read_committed_attributes(request, node));
+  // tar takes a file without blocks for one hole.
+  if (attributes.allocated_bytes == 0 && attributes.size > 0 &&
+      may_have_dirty_pages(request.get_state(), node)) {
+    attributes.allocated_bytes = std::min(attributes.size, get_page_size());
+  }
+  co_await refresher.refresh_if_changed(thread_id, node, attributes);
+  co_await announce_file_size(request, node, attributes, /*may_wait=*/true);
+  request.reply_with_attributes(node, attributes);
+  co_return Status();
+}
+
+Task<Status> serve_size_setattr(Request& request, KernelNodeId node) {
+  CO_ASSIGN_OR_RETURN(Attributes attributes,
+                      co_await request.get_session()->get_attributes(request.get_inode(node)));
+  attributes.size =
+      co_await prepare_size_reply(request, node, attributes, /*holds_inode_lock=*/true);
+  request.reply_with_attributes(node, attributes);
+  co_return Status();
+}
+
+Task<Result<Attributes>> change_attributes(Request& request, SetAttributesRequest changes,
+                                           std::optional<HandleId> handle) {
+  if (!handle || !changes.size) {
+    co_return co_await request.get_session()->set_attributes(std::move(changes));
+  }
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(*handle));
+  co_return co_await open->file->set_attributes(std::move(changes));
+}
+
+Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttributesRequest changes,
+                                  std::optional<HandleId> handle) {
+  PageCacheState& page_cache = request.get_state().nodes.get_node(node).page_cache;
+  const PageCacheState::LockHolder lock_holder(page_cache);
+  page_cache.set_truncating(changes.size.has_value());
+  const absl::Cleanup end_truncation = [&page_cache] { page_cache.set_truncating(false); };
+  changes.credentials = request.read_credentials();
+  changes.inode = request.get_inode(node);
+  const bool truncates = changes.size.has_value();
+  // The write-back of an earlier munmap would replace the time.
+  if (changes.modification_time) {
+    CO_RETURN_IF_ERROR(co_await collect_invalidated_pages(request.get_state(), node));
+  }
+  CO_ASSIGN_OR_RETURN(Attributes attributes,
+                      co_await change_attributes(request, std::move(changes), handle));
+  if (truncates) {
+    co_await prepare_truncation_reply(request, node, attributes.size, /*holds_inode_lock=*/true);
+  } else {
+    attributes.size =
+        co_await prepare_size_reply(request, node, attributes, /*holds_inode_lock=*/true);
+  }
+  request.reply_with_attributes(node, attributes);
+  // The kernel applies the reply to a setattr unconditionally.
+  KernelPermissions& permissions = request.get_state().nodes.get_node(node).permissions;
+  permissions.record_refresh(permissions.get_version());
+  co_return Status();
+}
+
+Task<Status> serve_get_extended_attribute(Request& request, KernelNodeId node, std::string name,
+                                          size_t capacity) {
+  CO_RETURN_IF_ERROR(check_attribute_namespace(name));
+  CO_ASSIGN_OR_RETURN(const std::string value,
+                      co_await request.get_session()->call(GetExtendedAttributeRequest{
+                          request.read_credentials(), request.get_inode(node), std::move(name)}));
+  co_return reply_with_value(request, value, capacity);
+}
+
+Task<Status> serve_list_extended_attributes(Request& request, KernelNodeId node, size_t capacity) {
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                      co_await request.get_session()->call(ListExtendedAttributesRequest{
+                          request.read_credentials(), request.get_inode(node)}));
+  std::string list;
+  for (const std::string& name : names) list.append(name).push_back('\0');
+  co_return reply_with_value(request, list, capacity);
+}
+
+Task<Status> serve_set_extended_attribute(Request& request, KernelNodeId node,
+                                          SetExtendedAttributeRequest change) {
+  CO_RETURN_IF_ERROR(check_attribute_namespace(change.name));
+  change.credentials = request.read_credentials();
+  change.inode = request.get_inode(node);
+  CO_RETURN_IF_ERROR(co_await request.get_session()->call(std::move(change)));
+  co_return Status();
+}
+
+ExtendedAttributeMode convert_to_attribute_mode(int setxattr_flags) {
+  if ((setxattr_flags & XATTR_CREATE) != 0) return ExtendedAttributeMode::kCreate;
+  if ((setxattr_flags & XATTR_REPLACE) != 0) return ExtendedAttributeMode::kReplace;
+  return ExtendedAttributeMode::kSet;
+}
+
+Task<Status> serve_get_usage(Request& request) {
+  CO_ASSIGN_OR_RETURN(const FileSystemUsage usage,
+                      co_await request.get_session()->call(GetUsageRequest()));
+  const struct statvfs converted = convert_to_statvfs(usage);
+  fuse_reply_statfs(request.take_handle(), &converted);
+  co_return Status();
+}
+
+}  // namespace
+
+void add_attribute_operations(fuse_lowlevel_ops& operations) {
+  operations.getattr = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file) {
+    dispatch_request(handle, serve_get_attributes, KernelNodeId(node), file != nullptr);
+  };
+  operations.setattr = [](fuse_req_t handle, fuse_ino_t node, struct stat* values, int field_mask,
+                          fuse_file_info* file) {
+    if (is_size_setattr(fuse_req_ctx(handle)->pid, field_mask)) {
+      dispatch_request(handle, serve_size_setattr, KernelNodeId(node));
+      return;
+    }
+    dispatch_request(handle, serve_set_attributes, KernelNodeId(node),
+                     convert_to_changes(*values, field_mask),
+                     file != nullptr ? std::optional(HandleId(file->fh)) : std::nullopt);
+  };
+  operations.getxattr = [](fuse_req_t handle, fuse_ino_t node, const char* name, size_t capacity) {
+    dispatch_request(handle, serve_get_extended_attribute, KernelNodeId(node), std::string(name),
+                     capacity);
+  };
+  operations.listxattr = [](fuse_req_t handle, fuse_ino_t node, size_t capacity) {
+    dispatch_request(handle, serve_list_extended_attributes, KernelNodeId(node), capacity);
+  };
+  operations.setxattr = [](fuse_req_t handle, fuse_ino_t node, const char* name, const char* value,
+                           size_t size, int flags) {
+    dispatch_request(handle, serve_set_extended_attribute, KernelNodeId(node),
+                     SetExtendedAttributeRequest{.name = name,
+                                                 .value = std::string(value, size),
+                                                 .mode = convert_to_attribute_mode(flags)});
+  };
+  operations.removexattr = [](fuse_req_t handle, fuse_ino_t node, const char* name) {
+    dispatch_request(
+        handle, serve_set_extended_attribute, KernelNodeId(node),
+        SetExtendedAttributeRequest{.name = name, .mode = ExtendedAttributeMode::kRemove});
+  };
+  operations.statfs = [](fuse_req_t handle, fuse_ino_t /*node*/) {
+    dispatch_request(handle, serve_get_usage);
+  };
+}
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,313 @@
+// The FUSE operations on open files.
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "fuse/kernel/conversions.h"
+#include "fuse/nodes/redundant_lookup.h"
+#include "fuse/operations/dispatch.h"
+#include "fuse/operations/write_operations.h"
+#include "fuse/page_cache/file_growth.h"
+#include "fuse/page_cache/short_read.h"
+#include "fuse/page_cache/size_refresh.h"
+#include "fuse/page_cache/stale_pages.h"
+#include "fuse/page_cache/write_back.h"
+#include "protocol/permissions.h"
+
+namespace reelfs::fuse {
+namespace {
+
+// The kernel takes longer to copy this than another thread takes to wake.
+constexpr size_t kMinimumBackgroundReplySize = size_t{128} << 10;
+
+PageCacheState& get_page_cache(Request& request, KernelNodeId node) {
+  return request.get_state().nodes.get_node(node).page_cache;
+}
+
+KernelFileSize& get_file_size(Request& request, KernelNodeId node) {
+  return request.get_state().nodes.get_node(node).file_size;
+}
+
+// Adds the handle, and fills in the fields of `file_info` that the reply to an open carries.
+// The caller sets `file_info.direct_io` if the kernel's size of the file may be wrong.
+void register_handle(Request& request, KernelNodeId node, Credentials credentials,
+                     std::unique_ptr<client::OpenFile> file, fuse_file_info& file_info) {
+  FileHandle handle{.node = node,
+                    .credentials = std::move(credentials),
+                    .options = convert_to_open_options(file_info.flags & ~O_TRUNC)};
+  PageCacheState& page_cache = get_page_cache(request, node);
+  const bool is_size_wrong = file_info.direct_io != 0;
+  // The page cache would split an append at page boundaries, and store it at the wrong offset.
+  // fcntl can set O_APPEND later, but a readable handle needs the cache for mappings.
+  const int access_mode = file_info.flags & O_ACCMODE;
+  const bool bypasses_cache = is_size_wrong || access_mode == O_WRONLY ||
+                              (access_mode != O_RDONLY && (file_info.flags & O_APPEND) != 0);
+  // See refresh_pages. Older kernels drop the pages for O_TRUNC only without this flag.
+  file_info.keep_cache = (file_info.flags & O_TRUNC) == 0 ? 1 : 0;
+  file_info.direct_io = bypasses_cache ? 1 : 0;
+  if (!has_read_write_handle(request.get_state(), node)) {
+    page_cache.forget_complete_invalidations();
+  } else if ((file_info.flags & (O_CREAT | O_TRUNC)) != 0) {
+    page_cache.mark_kernel_invalidation();
+  }
+  // Each mmap of such a handle drops the pages.
+  if (bypasses_cache && access_mode != O_WRONLY) page_cache.mark_kernel_invalidation();
+  handle.current = std::make_shared<SessionFile>(request.get_session(), std::move(file));
+  const HandleId id = request.get_state().files.add_handle(std::move(handle));
+  file_info.fh = id.value;
+  MountState& state = request.get_state();
+  if (access_mode != O_RDONLY) state.writable_handles[{node, id}] = &state.files.get_handle(id);
+  if (access_mode != O_WRONLY && !is_size_wrong) {
+    get_file_size(request, node).add_readable_handle(id);
+    watch_unapplied_reply(state, node);
+  }
+}
+
+std::unique_ptr<FileHandle> unregister_handle(MountState& state, HandleId id) {
+  std::unique_ptr<FileHandle> handle = state.files.take_handle(id);
+  state.nodes.get_node(handle->node).file_size.remove_handle(id);
+  return handle;
+}
+
+// For a handle that the kernel has not received.
+void discard_handle(MountState& state, HandleId id) {
+  state.writable_handles.erase({unregister_handle(state, id)->node, id});
+}
+
+// After a truncation the kernel discards the pages, and an invalidation would write them back.
+Task<> refresh_opened_pages(MountState& state, KernelNodeId node, client::OpenFile& file,
+                            client::OpenOptions options) {
+  if (!options.truncates || !may_have_dirty_pages(state, node))
+    co_await refresh_pages(state, node, file);
+}
+
+Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file_info) {
+  client::Session& session = *request.get_session();
+  client::OpenOptions options = convert_to_open_options(file_info.flags);
+  const auto& observation = request.get_state().nodes.get_node(node).link_observation;
+  if (observation && observation->session == session.get_id()) {
+    options.round_count_before_lookup = observation->round_count;
+  }
+  Credentials credentials = request.read_credentials();
+  std::optional<PageCacheState::TruncatingOpen> truncation;
+  if (options.truncates) {
+    // The kernel discards no write-back that it has started, and waits for them only in a setattr.
+    CO_RETURN_IF_ERROR(co_await drop_mapped_pages(request.get_state(), node));
+    truncation.emplace(get_page_cache(request, node));
+  }
+  CO_ASSIGN_OR_RETURN(auto file,
+                      co_await session.open_file(credentials, request.get_inode(node), options));
+  truncation.reset();
+  co_await refresh_opened_pages(request.get_state(), node, *file, options);
+  if (options.truncates) {
+    co_await prepare_truncation_reply(request, node, 0, /*holds_inode_lock=*/false);
+  } else if (!co_await refresh_kernel_file_size(request.get_state(), node, *file)) {
+    file_info.direct_io = 1;
+  }
+  register_handle(request, node, std::move(credentials), std::move(file), file_info);
+  if (fuse_reply_open(request.take_handle(), &file_info) != 0) {
+    discard_handle(request.get_state(), HandleId(file_info.fh));
+  }
+  co_return Status();
+}
+
+Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
+                          fuse_file_info file_info) {
+  const client::CreateFileOptions options{
+      .mode = static_cast<uint16_t>(mode & kModeMask),
+      .is_exclusive = (file_info.flags & O_EXCL) != 0,
+      .open = convert_to_open_options(file_info.flags),
+      .is_anonymous = (file_info.flags & O_TMPFILE) == O_TMPFILE};
+  request.get_state().nodes.get_directory(name.parent).permission_check_count = 0;
+  // This spreads the files over the partitions of the directory.
+  if (options.is_anonymous) name.name = fmt::format("{:x}", get_loop().generate_random());
+  Credentials credentials = request.read_credentials();
+  auto file = convert_stale_to_not_found(
+      co_await request.get_session()->create_file(credentials, request.get_entry(name), options));
+  // A node of release 0.2.0 cannot decode the request.
+  if (options.is_anonymous && has_error(file, ErrorCode::kCorruptData)) {
+    co_return make_error(ErrorCode::kNotSupported);
+  }
+  // Another client has created a symbolic link or a special file since the kernel's lookup.
+  if (!options.is_exclusive && has_error(file, ErrorCode::kAlreadyExists)) {
+    if (co_await try_begin_create_retry(request, name))
+      co_return make_error(ErrorCode::kStaleInode);
+    co_return co_await serve_create(request, std::move(name), mode, file_info);
+  }
+  // EEXIST precedes these errors, and the kernel's lookup may have been skipped.
+  if (options.is_exclusive &&
+      (has_error(file, ErrorCode::kReadOnly) || has_error(file, ErrorCode::kAccessDenied) ||
+       has_error(file, ErrorCode::kNoSpace))) {
+    if (co_await request.get_session()->lookup_entry(credentials, request.get_entry(name)))
+      co_return make_error(ErrorCode::kAlreadyExists);
+  }
+  if (!file) co_return make_error(std::move(file.error()));
+
+  const Attributes& attributes = (*file)->get_opened_attributes();
+  fuse_entry_param entry = request.register_entry(name, attributes);
+  const KernelNodeId node(entry.ino);
+  co_await refresh_opened_pages(request.get_state(), node, **file, options.open);
+  if (options.open.truncates) {
+    entry.attr.st_size = 0;
+    co_await prepare_truncation_reply(request, node, 0, /*holds_inode_lock=*/false);
+  } else if (!(*file)->was_created() || request.get_state().nodes.get_node(node).lookup_count > 1) {
+    entry.attr.st_size = static_cast<off_t>(
+        co_await prepare_size_reply(request, node, attributes, /*holds_inode_lock=*/false));
+  }
+  request.get_state().nodes.get_node(node).creating_thread = request.get_thread_id();
+  register_handle(request, node, std::move(credentials), std::move(*file), file_info);
+  if (fuse_reply_create(request.take_handle(), &entry, &file_info) != 0) {
+    discard_handle(request.get_state(), HandleId(file_info.fh));
+    request.get_state().nodes.forget_lookups(node, 1);
+  }
+  co_return Status();
+}
+
+Task<Status> serve_read(Request& request, KernelNodeId node, fuse_file_info file_info,
+                        uint64_t offset, size_t length) {
+  const bool is_cached = uses_page_cache(file_info);
+  PageCacheState& page_cache = get_page_cache(request, node);
+  const ByteSpan span{offset, offset + length};
+  std::optional<PageCacheState::Transfer> transfer;
+  Semaphore::Permit permit;
+  if (is_cached) {
+    transfer.emplace(page_cache, span);
+    page_cache.mark_populated(span);
+    permit = co_await page_cache.acquire_read_permit(length);
+    if (!co_await wait_for_unsent_write(request.get_state(), node, *transfer)) {
+      page_cache.record_read(request.get_thread_id(), span);
+    }
+  }
+  Bytes data;
+  for (LoweringAttempts attempts;;) {
+    if (transfer) {
+      co_await page_cache.wait_for_pending_write(span);
+      transfer->take_overlap();
+    }
+    CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(HandleId(file_info.fh)));
+    const uint64_t expected_size = get_file_size(request, node).get_newest_size();
+    Result<Bytes> result = co_await open->file->read_at(
+        offset, length, !is_cached && (file_info.flags & O_DIRECT) != 0);
+    // In a live session that error is a lost write, which every repetition would return at once.
+    if (has_error(result, ErrorCode::kSessionExpired) && open->session->has_ended()) continue;
+    CO_ASSIGN_OR_RETURN(data, std::move(result));
+    if (!transfer) break;
+    if (transfer->take_overlap()) continue;
+    bool may_reply = true;
+    if (data.size() < length) {
+      get_file_size(request, node).record_short_read(offset + data.size(), expected_size);
+      transfer->set_waiting(true);
+      if (transfer->take_lock_holder() || page_cache.is_truncating()) attempts.ignored_count = 0;
+      may_reply = co_await prepare_short_reply(request, node, offset + data.size(), attempts);
+      transfer->set_waiting(false);
+    }
+    if (may_reply && !transfer->take_overlap()) break;
+  }
+  if (transfer) {
+    page_cache.get_baselines().record_content(span, data.get_view());
+    page_cache.get_replaced_bytes().remove_span(span);
+  }
+  // A short read changes the kernel's size of the file, so it stays in order with other replies.
+  if (data.size() == length && length >= kMinimumBackgroundReplySize) {
+    co_await request.get_state()
+        .kernel.reply_in_background(request.take_handle(), data)
+        .get_value();
+  } else {
+    request.reply_with_data(data.get_view());
+  }
+  co_return Status();
+}
+
+// Sent for each close of a descriptor.
+Task<Status> serve_flush(Request& request, HandleId id, LockOwnerId owner) {
+  if (id == HandleId()) co_return Status();
+  const std::shared_ptr<SessionFile> open = request.get_state().files.get_handle(id).current;
+  const InodeId inode = open->file->get_inode();
+  Status flush_status = co_await open->file->flush_for_descriptor_close();
+  Status release_status = co_await open->session->release_owner_locks(inode, owner);
+  // The process may have locked the file through a descriptor of a newer session.
+  if (const auto session = request.get_state().sessions.find_current_session();
+      session && session != open->session) {
+    CO_RETURN_IF_ERROR(co_await session->release_owner_locks(inode, owner));
+  }
+  co_return flush_status ? release_status : flush_status;
+}
+
+// Sent after the last descriptor and mapping are gone. It releases flock and OFD locks.
+Task<Status> serve_release(Request& request, HandleId id) {
+  MountState& state = request.get_state();
+  if (id == HandleId()) co_return Status();
+  const std::unique_ptr<FileHandle> handle = unregister_handle(state, id);
+  const KernelNodeId node = handle->node;
+  PageCacheState& page_cache = get_page_cache(request, node);
+  // The stores to its mappings precede this request, but can arrive through another handle.
+  if (may_have_dirty_pages(state, node)) co_await state.background_requests.wait_for_writes(node);
+  client::OpenFile& file = *handle->current->file;
+  // The kernel discards this error. A lost write stays recorded for the inode.
+  if (const Status status = co_await file.close_file(); !status) {
+    page_cache.forget_refresh();
+    spdlog::error("closing inode {} failed: {}", file.get_inode(), describe_error(status.error()));
+  }
+  state.writable_handles.erase({node, id});
+  if (!handle->current->session->has_ended()) {
+    page_cache.get_baselines().retain_pages(file.list_lock_boundaries());
+  }
+  co_return Status();
+}
+
+Task<Status> serve_synchronize(Request& request, KernelNodeId node, HandleId id) {
+  if (id == HandleId()) co_return Status();
+  const PageCacheState::LockHolder lock_holder(get_page_cache(request, node));
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+  co_return co_await open->file->flush_writes();
+}
+
+Task<Status> serve_seek(Request& request, KernelNodeId node, HandleId id, off_t offset,
+                        int whence) {
+  if (whence != SEEK_HOLE && whence != SEEK_DATA) co_return make_error(ErrorCode::kInvalidArgument);
+  if (offset < 0) co_return make_error(ErrorCode::kBeyondEndOfFile);
+  CO_RETURN_IF_ERROR(co_await collect_mapped_stores(request.get_state(), node));
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+  CO_ASSIGN_OR_RETURN(const uint64_t found_offset,
+                      co_await open->file->seek_offset(offset, whence == SEEK_HOLE));
+  fuse_reply_lseek(request.take_handle(), static_cast<off_t>(found_offset));
+  co_return Status();
+}
+
+}  // namespace
+
+void add_file_operations(fuse_lowlevel_ops& operations) {
+  operations.open = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file) {
+    // The descriptor of collect_mapped_stores needs no handle.
+    if (is_own_thread(fuse_req_ctx(handle)->pid)) {
+      file->keep_cache = file->noflush = 1;
+      fuse_reply_open(handle, file);
+      return;
+    }
+    dispatch_request(handle, serve_open, KernelNodeId(node), *file);
+  };
+  operations.create = [](fuse_req_t handle, fuse_ino_t parent, const char* name, mode_t mode,
+                         fuse_file_info* file) {
+    dispatch_request(handle, serve_create, KernelName{KernelNodeId(parent), name}, mode, *file);
+  };
+  operations.read = [](fuse_req_t handle, fuse_ino_t node, size_t length, off_t offset,
+                       fuse_file_info* file) {
+    dispatch_request(handle, serve_read, KernelNodeId(node), *file, offset, length);
+  };
+  operations.flush = [](fuse_req_t handle, fuse_ino_t /*node*/, fuse_file_info* file) {
+    dispatch_request(handle, serve_flush, HandleId(file->fh), LockOwnerId(file->lock_owner));
+  };
+  operations.release = [](fuse_req_t handle, fuse_ino_t /*node*/, fuse_file_info* file) {
+    dispatch_request(handle, serve_release, HandleId(file->fh));
+  };
+  operations.fsync = [](fuse_req_t handle, fuse_ino_t node, int /*is_data_only*/,
+                        fuse_file_info* file) {
+    dispatch_request(handle, serve_synchronize, KernelNodeId(node), HandleId(file->fh));
+  };
+  operations.lseek = [](fuse_req_t handle, fuse_ino_t node, off_t offset, int whence,
+                        fuse_file_info* file) {
+    dispatch_request(handle, serve_seek, KernelNodeId(node), HandleId(file->fh), offset, whence);
+  };
+}
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,116 @@
+// The FUSE operations on POSIX, OFD and flock locks.
+#include <absl/cleanup/cleanup.h>
+#include <sys/file.h>
+
+#include "fuse/kernel/conversions.h"
+#include "fuse/operations/dispatch.h"
+#include "fuse/page_cache/size_refresh.h"
+#include "fuse/page_cache/stale_pages.h"
+#include "fuse/page_cache/write_back.h"
+
+namespace reelfs::fuse {
+namespace {
+
+// Passes the kernel's INTERRUPT for `request` on to a lock wait, while this object exists.
+class InterruptListener {
+ public:
+  explicit InterruptListener(Request& request) : handle_(request.get_handle()) {
+    const auto on_interrupt = [](fuse_req_t /*handle*/, void* interruption) {
+      static_cast<client::Interruption*>(interruption)->request_interruption();
+    };
+    fuse_req_interrupt_func(handle_, on_interrupt, &interruption_);
+  }
+  InterruptListener(const InterruptListener&) = delete;
+  InterruptListener& operator=(const InterruptListener&) = delete;
+  ~InterruptListener() { fuse_req_interrupt_func(handle_, nullptr, nullptr); }
+
+  client::Interruption& get_interruption() { return interruption_; }
+
+ private:
+  fuse_req_t handle_;
+  client::Interruption interruption_;
+};
+
+Task<Status> serve_test_lock(Request& request, HandleId id, FileLock lock) {
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+  CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict, co_await open->file->test_lock(lock));
+  const struct flock converted = convert_to_posix_lock(conflict.value_or(FileLock()));
+  fuse_reply_lock(request.take_handle(), &converted);
+  co_return Status();
+}
+
+// The new holder must read up to the end that the previous one left, and append there.
+Task<Status> refresh_size_for_lock(MountState& state, KernelNodeId id, const SessionFile& open) {
+  CO_RETURN_IF_ERROR(co_await open.session->get_attributes(open.file->get_inode()));
+  Status status = co_await refresh_kernel_file_size(state, id, *open.file);
+  co_return state.nodes.get_node(id).file_size.has_readable_handle() ? std::move(status) : Status();
+}
+
+Task<Status> change_lock(Request& request, KernelNodeId node, const SessionFile& open,
+                         FileLock lock, bool waits) {
+  const auto on_grant = [&] { return refresh_size_for_lock(request.get_state(), node, open); };
+  if (waits) {
+    InterruptListener listener(request);
+    co_return co_await open.file->wait_for_lock(lock, &listener.get_interruption(), on_grant);
+  }
+  CO_ASSIGN_OR_RETURN(const auto conflict, co_await open.file->set_lock(lock, on_grant));
+  co_return conflict ? make_error(ErrorCode::kLockConflict) : Status();
+}
+
+// Makes the kernel read the pages at the ends of `lock` again, if they lack their baseline.
+Task<> drop_boundary_pages(MountState& state, KernelNodeId node, const client::OpenFile& file,
+                           FileLock lock) {
+  PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
+  if (!page_cache.may_have_pages() || file.list_lock_boundaries().empty()) co_return;
+  for (const uint64_t offset : {lock.first_byte, lock.last_byte + 1}) {
+    if (offset < kMaximumFileSize && page_cache.get_baselines().needs_read(offset))
+      co_await state.file_notifier.invalidate_pages(node, {offset, offset + 1});
+  }
+}
+
+Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, FileLock lock,
+                            bool waits) {
+  MountState& state = request.get_state();
+  PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
+  // A page that is read again during a partial unlock must have a baseline when that takes effect.
+  std::optional<PageBaselines::PendingUnlock> unlock;
+  if (lock.type == LockType::kUnlock) {
+    unlock.emplace(page_cache.get_baselines(), ByteSpan{lock.first_byte, lock.last_byte + 1});
+    co_await drop_boundary_pages(state, node, *state.files.get_handle(id).current->file, lock);
+  }
+  CO_RETURN_IF_ERROR(co_await synchronize_mapped_stores(state, node));
+  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+  const absl::Cleanup free_baselines = [&] {
+    unlock.reset();
+    page_cache.get_baselines().retain_pages(open->file->list_lock_boundaries());
+  };
+  CO_RETURN_IF_ERROR(co_await change_lock(request, node, *open, lock, waits));
+  page_cache.get_baselines().add_pages(open->file->list_lock_boundaries());
+  // The new holder must read what the previous one wrote.
+  if (lock.type != LockType::kUnlock) co_await refresh_pages(state, node, *open->file);
+  co_await drop_boundary_pages(state, node, *open->file, lock);
+  co_return Status();
+}
+
+}  // namespace
+
+void add_lock_operations(fuse_lowlevel_ops& operations) {
+  operations.getlk = [](fuse_req_t handle, fuse_ino_t /*node*/, fuse_file_info* file,
+                        struct flock* lock) {
+    dispatch_request(handle, serve_test_lock, HandleId(file->fh),
+                     convert_to_byte_range_lock(*lock, LockOwnerId(file->lock_owner)));
+  };
+  operations.setlk = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file,
+                        struct flock* lock, int waits) {
+    dispatch_request(handle, serve_set_lock, KernelNodeId(node), HandleId(file->fh),
+                     convert_to_byte_range_lock(*lock, LockOwnerId(file->lock_owner)), waits != 0);
+  };
+  operations.flock = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file, int operation) {
+    dispatch_request(
+        handle, serve_set_lock, KernelNodeId(node), HandleId(file->fh),
+        convert_to_flock_lock(operation, LockOwnerId(file->lock_owner), fuse_req_ctx(handle)->pid),
+        (operation & LOCK_NB) == 0);
+  };
+}
+
+}  // namespace reelfs::fuse

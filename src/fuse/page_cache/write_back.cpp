@@ -1,0 +1,194 @@
+#include "fuse/page_cache/write_back.h"
+
+#include <absl/strings/match.h>
+#include <fcntl.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "fuse/kernel/kernel_version.h"
+#include "fuse/relocation/mount_walk.h"
+#include "fuse/session_recovery.h"
+
+namespace reelfs::fuse {
+namespace {
+
+template <typename Predicate>
+bool has_writable_handle_with(const MountState& state, KernelNodeId node, Predicate predicate) {
+  return std::any_of(state.writable_handles.lower_bound({node, HandleId()}),
+                     state.writable_handles.lower_bound({node.get_next(), HandleId()}),
+                     [&](const auto& entry) { return predicate(*entry.second); });
+}
+
+bool is_readable_handle(const FileHandle& handle) {
+  return (handle.options.access_mask & kAccessRead) != 0;
+}
+
+// The kernel can wait for an RCU grace period before it lists the leases.
+bool has_write_lease(dev_t device, InodeId inode) {
+  const std::string file_field =
+      fmt::format(" {:02x}:{:02x}:{} ", major(device), minor(device), inode.value);
+  std::ifstream locks("/proc/locks");
+  for (std::string line; std::getline(locks, line);) {
+    if (absl::StrContains(line, file_field) && absl::StrContains(line, " LEASE ")) return true;
+  }
+  return false;
+}
+
+// Calls `write_pages` with a descriptor of the daemon. Returns false if that or the open fails.
+Task<bool> try_write_pages(MountState& state, KernelNodeId id, int (*write_pages)(int)) {
+  const OwnMount mount{state.options.mount_point, state.device, state.node_generation};
+  const KernelNode& node = state.nodes.get_node(id);
+  // Only a write lease can exist beside a writable descriptor, and it excludes any second one.
+  const bool may_have_lease = node.file_size.get_readable_handle_count() <= 1;
+  const auto open_and_write = [mount, id, inode = node.inode, may_have_lease, write_pages] {
+    if (may_have_lease && has_write_lease(mount.device, inode)) return EWOULDBLOCK;
+    return write_pages(open_own_node(mount, id, O_RDONLY | O_NONBLOCK).get_value());
+  };
+  co_return co_await state.kernel.call_own_mount(open_and_write) == 0;
+}
+
+Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
+                               Bytes data) {
+  MountState& state = request.get_state();
+  PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
+  const std::vector<ByteSpan> spans =
+      page_cache.get_baselines().list_changed_spans(offset, data.get_view());
+  page_cache.get_baselines().record_write_back(offset, data.get_view());
+  std::shared_ptr<SessionFile> open;
+  // This gives the open file its current size.
+  Result<Attributes> attributes;
+  do {
+    CO_ASSIGN_OR_RETURN(open, co_await request.obtain_file(id));
+    attributes = co_await open->session->get_attributes(open->file->get_inode());
+  } while (has_error(attributes, ErrorCode::kSessionExpired));
+  if (!attributes) co_return make_error(std::move(attributes.error()));
+  // The kernel writes a page back through any handle, so it may hold a former lock holder's stores.
+  if (has_writable_handle_with(state, node, [](const FileHandle& handle) {
+        return is_readable_handle(handle) && has_failed_by_expiry(handle);
+      })) {
+    co_return make_error(ErrorCode::kSessionExpired);
+  }
+  for (ByteSpan span : spans) {
+    while (!span.is_empty()) {
+      // The page can have a store that follows that write.
+      co_await page_cache.wait_for_pending_write(span);
+      co_await page_cache.wait_for_truncating_opens();
+      // A mapping cannot extend a file. The kernel's size, to which it crops, can be out of date.
+      span = span.compute_intersection({0, open->file->get_known_size()});
+      if (span.is_empty()) break;
+      const ByteSpan replaced = page_cache.get_replaced_bytes().find_first_range(
+          span.begin, data.get_view().substr(span.begin - offset, span.get_length()));
+      CO_RETURN_IF_ERROR(co_await open->file->buffer_write(
+          span.begin, data.get_slice(span.begin - offset, replaced.begin - span.begin)));
+      span.begin = replaced.end;
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+bool has_writable_handle(const MountState& state, KernelNodeId node) {
+  return has_writable_handle_with(state, node, [](const FileHandle& /*handle*/) { return true; });
+}
+
+bool has_read_write_handle(const MountState& state, KernelNodeId node) {
+  return has_writable_handle_with(state, node, is_readable_handle);
+}
+
+bool may_have_dirty_pages(MountState& state, KernelNodeId node) {
+  return has_read_write_handle(state, node) &&
+         state.nodes.get_node(node).page_cache.may_have_pages();
+}
+
+bool has_failed_writable_handle(const MountState& state, KernelNodeId node) {
+  return has_writable_handle_with(state, node, [](const FileHandle& handle) {
+    return handle.current->file->has_seen_lost_write() || has_failed_by_expiry(handle);
+  });
+}
+
+Task<Status> drop_mapped_pages(MountState& state, KernelNodeId node) {
+  if (!may_have_dirty_pages(state, node)) co_return Status();
+  co_await state.file_notifier.invalidate_pages(node);
+  co_return co_await collect_invalidated_pages(state, node);
+}
+
+Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node) {
+  // Without FOPEN_NOFLUSH the close takes the inode lock, which the request can hold.
+  static const bool kMayOmitFlush = !is_kernel_older_than("5.16");
+  if (!may_have_dirty_pages(state, node)) co_return Status();
+  const auto write_pages = [](int descriptor) {
+    return sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+  };
+  const auto is_truncating = [&state, node] {
+    const KernelNode* file = state.nodes.find_node(node);
+    return file != nullptr && file->page_cache.is_truncating();
+  };
+  const bool was_truncating = is_truncating();
+  if (!kMayOmitFlush || !co_await try_write_pages(state, node, write_pages)) {
+    co_return co_await drop_mapped_pages(state, node);
+  }
+  CO_RETURN_IF_ERROR(co_await collect_invalidated_pages(state, node));
+  // Before Linux 6.16, that omits the write-backs which the kernel withholds during a truncation.
+  if (!was_truncating && !is_truncating()) co_return Status();
+  co_await state.file_notifier.wait_for_inode_lock(node);
+  co_return co_await collect_invalidated_pages(state, node);
+}
+
+Task<Status> synchronize_mapped_stores(MountState& state, KernelNodeId node) {
+  if (!may_have_dirty_pages(state, node) || co_await try_write_pages(state, node, fdatasync))
+    co_return Status();
+  co_return co_await drop_mapped_pages(state, node);
+}
+
+Task<Status> collect_invalidated_pages(MountState& state, KernelNodeId node) {
+  // An older kernel writes back a copy of the page, and an invalidation does not wait for that.
+  static const bool kWritesBackCopies = is_kernel_older_than("6.16");
+  if (!may_have_dirty_pages(state, node)) co_return Status();
+  if (kWritesBackCopies) co_return co_await collect_write_backs(state, {node});
+  co_await state.background_requests.wait_for_writes(node);
+  co_return Status();
+}
+
+Task<Status> collect_write_backs(MountState& state, std::vector<KernelNodeId> nodes) {
+  // Any file that the kernel still has identifies the end of its queues.
+  for (const KernelNodeId node : nodes) {
+    Status status = co_await state.background_requests.wait_for_queued_requests(node);
+    if (status) break;
+    if (!has_error(status, ErrorCode::kStaleInode)) co_return status;
+  }
+  for (const KernelNodeId node : nodes) co_await state.background_requests.wait_for_writes(node);
+  co_return Status();
+}
+
+Task<Status> commit_file(Request& request, KernelNodeId node, InodeId inode, bool collects_stores) {
+  if (collects_stores)
+    CO_RETURN_IF_ERROR(co_await collect_mapped_stores(request.get_state(), node));
+  // The stores are buffered in a newer session if that of the request has expired.
+  CO_RETURN_IF_ERROR(request.get_session()->check_not_ended());
+  co_await request.get_session()->flush_inode(inode);
+  co_return Status();
+}
+
+// The reply is never an error. After one, the kernel would omit the flush of the next close, which
+// releases its POSIX locks.
+Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
+                              Bytes data) {
+  MountState& state = request.get_state();
+  const ByteSpan span{offset, offset + data.size()};
+  PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
+  [[maybe_unused]] PageCacheState::Transfer transfer(page_cache, span);
+  const Semaphore::Permit permit = co_await page_cache.acquire_write_back_permit();
+  if (const Status status = co_await buffer_write_back(request, node, id, offset, data); !status) {
+    request.get_session()->get_lost_writes().record_loss(request.get_inode(node),
+                                                         status.error().code);
+    page_cache.forget_refresh();
+    state.file_notifier.start_invalidation(node, span);
+  }
+  fuse_reply_write(request.take_handle(), data.size());
+  co_return Status();
+}
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,39 @@
+// The stores to shared mappings, which reach the mount only when the kernel writes their pages
+// back. No close commits the stores to a mapping that outlives its descriptor, and munmap can
+// return before the mount has received them.
+#pragma once
+
+#include "fuse/kernel/request.h"
+
+namespace reelfs::fuse {
+
+[[nodiscard]] bool has_writable_handle(const MountState& state, KernelNodeId node);
+// True if the node has a handle that can be mapped for writing. The kernel does not report a
+// mapping.
+[[nodiscard]] bool has_read_write_handle(const MountState& state, KernelNodeId node);
+// The same, if the node may also have pages.
+[[nodiscard]] bool may_have_dirty_pages(MountState& state, KernelNodeId node);
+// True if the node's pages may have data that will never be committed.
+[[nodiscard]] bool has_failed_writable_handle(const MountState& state, KernelNodeId node);
+
+// Makes the kernel write back and drop the node's pages if any can be dirty, and waits until the
+// session has buffered those writes, or has recorded their loss.
+Task<Status> drop_mapped_pages(MountState& state, KernelNodeId node);
+// The same, but it keeps the pages if the daemon can open the node without breaking a lease. Direct
+// I/O into a page that is dropped meanwhile is lost.
+Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node);
+// The same under the inode lock, which the caller of the request must not hold. It then waits for
+// no request of another file.
+Task<Status> synchronize_mapped_stores(MountState& state, KernelNodeId node);
+// The same wait for the pages that have been invalidated or unmapped.
+Task<Status> collect_invalidated_pages(MountState& state, KernelNodeId node);
+// The same for the write-backs of `nodes` that the kernel has already started.
+Task<Status> collect_write_backs(MountState& state, std::vector<KernelNodeId> nodes);
+// Waits until the buffered writes of `inode`, and with `collects_stores` the stores to the pages of
+// `node`, are committed or recorded as lost.
+Task<Status> commit_file(Request& request, KernelNodeId node, InodeId inode, bool collects_stores);
+
+Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
+                              Bytes data);
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,17 @@
+// The kernel decides access(2), chdir(2) and the open of a special file from the mode, and grants
+// root every right. If the cluster squashes root or allows no change, the mount refuses the getattr
+// of the call's last permission check instead.
+#pragma once
+
+#include "fuse/kernel/request.h"
+
+namespace reelfs::fuse {
+
+// Must precede the reply to a getattr of the node `id`.
+Task<Status> check_squashed_access(Request& request, KernelNodeId id);
+
+// Refuses the getattr with which `call` searches or enters `directory`. Unlike a refusal of the
+// lookup that would follow, that drops no dentry.
+Task<Status> check_squashed_search(Request& request, const SystemCall& call, Attributes directory);
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,353 @@
+#include "fuse/relocation/directory_relocator.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <linux/fuse.h>
+
+#include "fuse/kernel/request.h"
+#include "fuse/nodes/directory_attributes.h"
+#include "fuse/relocation/directory_path.h"
+#include "fuse/relocation/mount_walk.h"
+#include "runtime/backoff.h"
+
+namespace reelfs::fuse {
+namespace {
+
+// Bounds the search for a path that the caller may not read. Walks that fail for a lock are free.
+constexpr int kMaximumWrongPathCount = 32;
+constexpr int kMaximumWalkCountDuringLookup = 8;
+constexpr Duration kWalkPollInterval = 1ms;
+constexpr Duration kMaximumWalkRetryDelay = 32ms;
+// A thread also sleeps uninterruptibly for an instant on locks that no request holds.
+constexpr int kBlockedWalkPollCount = 4;
+
+// getcwd can show this name. It is too long for the servers, so no program can create it.
+std::string make_temporary_name(KernelNodeId id) {
+  return fmt::format(".reelfs-moving-{:0{}}", id.value, kMaximumNameLength);
+}
+
+WalkEntry make_walk_entry(const NodeTable& nodes, const KernelName& name) {
+  WalkEntry entry{.parent = name.parent, .name = name.name};
+  if (auto path = nodes.find_path(name.parent)) entry.parent_path = std::move(path->names);
+  return entry;
+}
+
+Status abort_walk(Request& request) {
+  request.abort_lookup();
+  return {};
+}
+
+}  // namespace
+
+struct DirectoryRelocator::Walk {
+  // The lookup of `name` finds `node`, in order to move it into the parent of `destination`.
+  struct Substitution {
+    KernelName name;
+    KernelNodeId node;
+    KernelName destination;
+  };
+
+  [[nodiscard]] bool is_rename() const { return calls.source.has_value(); }
+  // Returns the substituted directory, if the move is still valid. A rename stays valid after
+  // another move in the cluster: otherwise frequent moves could overtake every rename that waits.
+  [[nodiscard]] const KernelDirectory* find_substitute(const NodeTable& nodes) const {
+    if (!substitution) return nullptr;
+    const KernelNodeId id = substitution->node;
+    const KernelDirectory* directory = nodes.find_directory_state(id);
+    if (directory == nullptr) return nullptr;
+    if (!is_rename()) return directory->location == substitution->destination ? directory : nullptr;
+    const bool is_valid = std::ranges::count(directory->former_locations, substitution->name.parent,
+                                             &KernelName::parent) > 0 &&
+                          nodes.find_directory(substitution->name).value_or(id) == id &&
+                          nodes.find_directory(substitution->destination).value_or(id) == id;
+    return is_valid ? directory : nullptr;
+  }
+  Task<Result<Attributes>> look_up_component(Request& request, const KernelName& name) const {
+    const NodeTable& nodes = request.get_state().nodes;
+    if (credentials) {
+      const std::optional<KernelNodeId> known_id = nodes.find_directory(name);
+      const LocationVersion version =
+          known_id ? nodes.find_directory_state(*known_id)->version : LocationVersion();
+      Result<Attributes> attributes = co_await request.get_session()->lookup_entry(
+          *credentials, request.get_entry(name), client::LookupDetail::kDirectoryPermissions);
+      // Another lookup has found the directory elsewhere, and its result may be newer.
+      const KernelDirectory* directory =
+          nodes.find_directory_state(known_id.value_or(KernelNodeId()));
+      if (directory != nullptr && directory->version != version && directory->location != name)
+        co_return make_error(ErrorCode::kNotFound);
+      // A process needs no right to the ancestors of its working directory.
+      if (!has_error(attributes, ErrorCode::kAccessDenied)) co_return attributes;
+    }
+    const std::optional<KernelNodeId> id = nodes.find_directory(name);
+    if (!id) co_return make_error(ErrorCode::kNotFound);
+    co_return co_await refresh_known_attributes(request, *id);
+  }
+  // A lookup also succeeds with a dentry that a concurrent rename moves to another parent.
+  void confirm_last_node(NodeTable& nodes) const {
+    if (!nodes.has_rename_since(last_node, start_rename_count))
+      nodes.confirm_location(last_node, last_version);
+  }
+
+  MountWalk calls;
+  // Without them the node table answers the lookups.
+  std::optional<Credentials> credentials;
+  std::optional<Substitution> substitution;
+  KernelNodeId last_node;
+  // No reply from before this version can still move `last_node`.
+  LocationVersion last_version;
+  RenameCount start_rename_count;
+};
+
+Future<RelocationOutcome> DirectoryRelocator::relocate_directory(InodeId inode,
+                                                                 Credentials credentials,
+                                                                 RelocationScope scope) {
+  const auto [position, is_idle] = queued_relocations_.try_emplace(inode);
+  std::optional<Relocation>& relocation = position->second;
+  if (!relocation) relocation = Relocation{std::move(credentials)};
+  relocation->scope = std::max(relocation->scope, scope);
+  Future<RelocationOutcome> outcome = relocation->outcome;
+  if (is_idle) state_.requests.spawn_task(run_relocations(inode));
+  return outcome;
+}
+
+Task<> DirectoryRelocator::run_relocations(InodeId inode) {
+  while (const auto relocation = std::exchange(queued_relocations_.at(inode), std::nullopt)) {
+    const RelocationOutcome outcome = co_await walk_until_relocated(inode, *relocation);
+    if (const std::optional<KernelNodeId> id = state_.nodes.find_directory(inode))
+      state_.nodes.get_directory(*id).last_relocation = outcome;
+    if (outcome == RelocationOutcome::kRelocated && state_.nodes.has_former_location(inode))
+      relocate_directory(inode, relocation->credentials, RelocationScope::kDirectory);
+    relocation->outcome.set_value(outcome);
+  }
+  queued_relocations_.erase(inode);
+}
+
+Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
+                                                                 const Relocation& relocation) {
+  const Credentials& credentials = relocation.credentials;
+  std::vector<std::string> wrong_path;
+  KernelName wrong_location;
+  Backoff backoff(kWalkPollInterval, kMaximumWalkRetryDelay);
+  bool was_renamed = false;
+  for (int wrong_path_count = 0;
+       wrong_path_count < kMaximumWrongPathCount && !state_.is_stopping;) {
+    const std::optional<KernelNodeId> id = state_.nodes.find_directory(inode);
+    if (!id || id == kRootNode) co_return RelocationOutcome::kRelocated;
+    // A thread that was preempted with the reply to a lookup could detach the dentry later.
+    co_await wait_for_thread_progress(state_.inspection_pool,
+                                      state_.nodes.get_directory(*id).recent_threads);
+    if (state_.nodes.find_directory(inode) != id) continue;
+    const KernelName location = state_.nodes.get_directory(*id).location;
+    const auto walk = std::make_shared<Walk>();
+    // A delayed lookup can have put an older location into the node table.
+    walk->credentials = credentials;
+    Result<std::vector<std::string>> path;
+    const bool is_location_known =
+        relocation.scope == RelocationScope::kDirectory || state_.nodes.has_former_location(inode);
+    // A walk from the root must also move each ancestor, which other clients can move again.
+    if (is_location_known && location != wrong_location &&
+        !state_.nodes.may_be_ancestor(*id, location.parent)) {
+      walk->calls.destination = make_walk_entry(state_.nodes, location);
+    } else if (path = co_await obtain_path(*id, credentials, wrong_path); path) {
+      walk->calls.destination = {.parent_path = std::vector(path->begin(), path->end() - 1),
+                                 .name = path->back()};
+    } else {
+      if (!has_error(path, ErrorCode::kNotFound)) break;
+      ++wrong_path_count;
+      continue;
+    }
+    const int error_number = co_await run_walk(walk);
+    if (error_number == EXDEV || error_number == EACCES) co_return RelocationOutcome::kUnreachable;
+    if (error_number == 0 && state_.nodes.has_former_location(inode) &&
+        state_.nodes.has_rename_since(*id, walk->start_rename_count)) {
+      was_renamed = false;
+      co_await sleep_for(backoff.take_delay());
+      continue;
+    }
+    if (was_renamed || (error_number == 0 && walk->last_node == *id))
+      co_return RelocationOutcome::kRelocated;
+    if (error_number == ESTALE &&
+        co_await rename_to_expected_parent(walk->last_node, walk->last_version)) {
+      was_renamed = walk->last_node == *id;
+    } else if (error_number == ESTALE) {
+      co_await sleep_for(backoff.take_delay());
+    } else {
+      wrong_path = std::move(*path);
+      if (walk->calls.destination.parent) wrong_location = location;
+      ++wrong_path_count;
+    }
+  }
+  co_return RelocationOutcome::kFailed;
+}
+
+Task<Result<std::vector<std::string>>> DirectoryRelocator::obtain_path(
+    KernelNodeId id, const Credentials& credentials, const std::vector<std::string>& wrong_path) {
+  if (auto path = state_.nodes.find_path(id); path && path->names != wrong_path)
+    co_return std::move(path->names);
+  const InodeId inode = state_.nodes.get_node(id).inode;
+  CO_ASSIGN_OR_RETURN(const auto session, co_await state_.sessions.obtain_session());
+  co_return co_await read_directory_path(*session, state_.nodes, credentials, inode);
+}
+
+Task<bool> DirectoryRelocator::rename_to_expected_parent(KernelNodeId id,
+                                                         LocationVersion verified_version) {
+  const KernelDirectory* directory = state_.nodes.find_directory_state(id);
+  if (directory == nullptr || directory->version != verified_version) co_return false;
+  const KernelName destination = directory->location;
+  std::vector<KernelName> sources = directory->former_locations;
+  // The kernel refuses the lookup of the source in every former parent but the right one.
+  for (KernelName& source : sources) {
+    // The lookup would detach a directory that has taken the old name.
+    if (state_.nodes.find_directory(source).value_or(id) != id)
+      source.name = make_temporary_name(id);
+    const auto walk = std::make_shared<Walk>();
+    walk->calls.source = make_walk_entry(state_.nodes, source);
+    walk->calls.destination = make_walk_entry(state_.nodes, destination);
+    walk->substitution = {source, id, destination};
+    if (walk->find_substitute(state_.nodes) == nullptr) continue;
+    if (co_await run_walk(walk) == 0) co_return true;
+  }
+  co_return false;
+}
+
+Task<bool> DirectoryRelocator::try_move_to_parent(KernelNodeId id) {
+  const KernelName location = state_.nodes.get_directory(id).location;
+  const KernelName temporary_name{location.parent, make_temporary_name(id)};
+  const auto walk = std::make_shared<Walk>();
+  walk->calls.destination = make_walk_entry(state_.nodes, temporary_name);
+  walk->substitution = {temporary_name, id, location};
+  const absl::Cleanup end_substitution = [walk] { walk->substitution.reset(); };
+  const Future<int> error_number;
+  state_.requests.spawn_task(run_move_to_parent(walk, error_number));
+  for (int blocked_poll_count = 0; !co_await error_number.wait_for(kWalkPollInterval);) {
+    blocked_poll_count = walk->calls.is_blocked() ? blocked_poll_count + 1 : 0;
+    if (blocked_poll_count == kBlockedWalkPollCount) co_return false;
+  }
+  const int result = error_number.take_ready_value();
+  if (result == EXDEV && state_.nodes.find_node(id) != nullptr)
+    state_.nodes.get_directory(id).last_relocation = RelocationOutcome::kUnreachable;
+  co_return result == 0;
+}
+
+Task<> DirectoryRelocator::run_move_to_parent(std::shared_ptr<Walk> walk,
+                                              Future<int> error_number) {
+  int result = co_await run_walk(walk);
+  for (int walk_count = 1;
+       walk_count < kMaximumWalkCountDuringLookup && result == ESTALE && walk->substitution;
+       ++walk_count) {
+    co_await sleep_for(kWalkPollInterval);
+    result = co_await run_walk(walk);
+  }
+  error_number.set_value(result);
+}
+
+Task<> DirectoryRelocator::wait_for_confirmation(InodeId inode) {
+  const auto may_confirm = [&](const auto& walk) {
+    return walk->last_node == state_.nodes.find_directory(inode) && !walk->calls.is_blocked();
+  };
+  while (state_.nodes.has_former_location(inode) && std::ranges::any_of(walks_, may_confirm))
+    co_await sleep_for(kWalkPollInterval);
+}
+
+Task<int> DirectoryRelocator::run_walk(std::shared_ptr<Walk> walk) {
+  walks_.push_back(walk);
+  walk->start_rename_count = state_.nodes.get_rename_count();
+  const int error_number = co_await state_.kernel.call_own_mount(
+      [walk, mount = OwnMount{state_.options.mount_point, state_.device, state_.node_generation}] {
+        return perform_mount_walk(mount, walk->calls);
+      });
+  std::erase(walks_, walk);
+  if (error_number == 0 && !walk->is_rename()) walk->confirm_last_node(state_.nodes);
+  co_return error_number;
+}
+
+void DirectoryRelocator::reply_to_rename(Request& request, std::vector<KernelNodeId> ids) {
+  const pid_t thread_id = request.get_thread_id();
+  // wait_for_thread_progress would not wait for a thread that still sleeps.
+  request.reply_with_status(FUSE_RENAME, Status());
+  if (ids.empty()) return;
+  for (const KernelNodeId id : ids) state_.nodes.begin_rename(id);
+  state_.requests.spawn_task(wait_for_kernel_rename(thread_id, std::move(ids)));
+}
+
+Task<> DirectoryRelocator::wait_for_kernel_rename(pid_t thread_id, std::vector<KernelNodeId> ids) {
+  co_await wait_for_thread_progress(state_.inspection_pool, {thread_id});
+  for (const KernelNodeId id : ids) state_.nodes.finish_rename(id);
+}
+
+void DirectoryRelocator::record_getattr(pid_t thread_id, KernelNodeId id) {
+  const auto walk = find_walk(thread_id);
+  if (walk == nullptr || is_renaming_thread(thread_id)) return;
+  if (id == walk->last_node) walk->confirm_last_node(state_.nodes);
+}
+
+bool DirectoryRelocator::is_renaming_thread(pid_t thread_id) const {
+  const auto walk = find_walk(thread_id);
+  return walk != nullptr && walk->is_rename() && walk->calls.has_opened_parents;
+}
+
+bool DirectoryRelocator::is_walking_thread(pid_t thread_id) const {
+  return find_walk(thread_id) != nullptr;
+}
+
+std::shared_ptr<DirectoryRelocator::Walk> DirectoryRelocator::find_walk(pid_t thread_id) const {
+  const auto position = std::ranges::find_if(
+      walks_, [thread_id](const auto& walk) { return walk->calls.thread_id == thread_id; });
+  return position == walks_.end() ? nullptr : *position;
+}
+
+Task<Status> DirectoryRelocator::serve_lookup(Request& request, KernelName name) {
+  MountState& state = request.get_state();
+  NodeTable& nodes = state.nodes;
+  const auto walk = state.relocator.find_walk(request.get_thread_id());
+  if (name.parent == walk->last_node) walk->confirm_last_node(nodes);
+  walk->last_node = KernelNodeId();
+
+  Result<Attributes> attributes;
+  const bool is_substituted = walk->substitution && walk->calls.has_opened_parents;
+  if (is_substituted) {
+    if (walk->find_substitute(nodes) == nullptr) co_return abort_walk(request);
+    if (name == walk->substitution->destination) co_return make_error(ErrorCode::kNotFound);
+    if (name != walk->substitution->name) co_return abort_walk(request);
+    attributes = co_await refresh_known_attributes(request, walk->substitution->node);
+    const KernelDirectory* substitute = walk->find_substitute(nodes);
+    if (substitute == nullptr) co_return abort_walk(request);
+    name = substitute->location;
+  } else {
+    attributes = co_await walk->look_up_component(request, name);
+  }
+  const auto has_parent = [&] {
+    return nodes.find_node(name.parent) != nullptr && !nodes.is_alias(name.parent);
+  };
+  if (!attributes || attributes->type != FileType::kDirectory || !has_parent())
+    co_return abort_walk(request);
+  const std::optional<KernelNodeId> id = nodes.expect_location(attributes->inode, name);
+  walk->last_version = id ? nodes.get_directory(*id).version : LocationVersion();
+  if (id && nodes.has_former_location(attributes->inode)) {
+    // A thread that was preempted with the reply to a lookup would move the dentry back later.
+    co_await wait_for_thread_progress(state.inspection_pool,
+                                      nodes.get_directory(*id).recent_threads);
+    if (!has_parent() || nodes.find_directory(attributes->inode) != id ||
+        nodes.get_directory(*id).location != name || nodes.may_be_ancestor(*id, name.parent)) {
+      co_return abort_walk(request);
+    }
+  }
+  request.reply_with_unlisted_entry(name, *attributes);
+  walk->last_node = nodes.find_directory(attributes->inode).value_or(KernelNodeId());
+  co_return Status();
+}
+
+Task<Status> DirectoryRelocator::serve_rename(Request& request, KernelName source,
+                                              KernelName destination) {
+  NodeTable& nodes = request.get_state().nodes;
+  const auto walk = request.get_state().relocator.find_walk(request.get_thread_id());
+  const KernelDirectory* substitute = walk->find_substitute(nodes);
+  if (!walk->substitution || substitute == nullptr || substitute->version != walk->last_version ||
+      source != walk->substitution->name || destination != walk->substitution->destination) {
+    co_return abort_walk(request);
+  }
+  nodes.record_dentry_location(walk->substitution->node, destination);
+  request.get_state().relocator.reply_to_rename(request, {walk->substitution->node});
+  co_return Status();
+}
+
+}  // namespace reelfs::fuse

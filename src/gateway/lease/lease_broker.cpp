@@ -1,0 +1,321 @@
+#include "gateway/lease/lease_broker.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::gateway {
+namespace {
+
+// Renewals share a confirmation. A client would probe a connection that is silent for twice this.
+constexpr Duration kConfirmationInterval = 20ms;
+constexpr size_t kRegistryCandidateCount = 16;
+constexpr size_t kMaximumEndedIncarnationCount = 4096;
+constexpr size_t kMaximumValueBytes = size_t{32} << 20;
+// A client that is idle for longer, or has more unacknowledged recalls, loses its cache.
+constexpr Duration kHolderRetention = 60min;
+constexpr size_t kMaximumRecallsOfIdleHolder = 1024;
+
+uint32_t hash_lease_key(const LeaseKey& key) { return compute_crc32c(encode_value(key)); }
+
+}  // namespace
+
+LeaseBroker::LeaseBroker(ShardRouter& router, const metadata::Options& options)
+    : router_(router),
+      holder_limit_(options.lease_holder_limit),
+      grant_limit_(options.lease_limit),
+      id_{router.get_own_node(), router.get_endpoint().get_lane().value()} {
+  router_.get_endpoint().register_handler<metadata::RecallKeyRequest>(
+      PeerRole::kNode, [this](metadata::RecallKeyRequest request, rpc::CallContext) {
+        return serve_recall(std::move(request));
+      });
+  router_.get_endpoint().register_handler<metadata::ListHeldKeysRequest>(
+      PeerRole::kNode, [this](metadata::ListHeldKeysRequest request, rpc::CallContext) {
+        return list_held_keys(request);
+      });
+  tasks_.spawn_task(run_confirmations());
+}
+
+Task<Result<RecallBatch>> LeaseBroker::renew_lease(RenewLeaseRequest request,
+                                                   RecallSender send_recalls) {
+  if (router_.get_map().feature_version < kFeatureVersion2)
+    co_return make_error(ErrorCode::kUnavailable, "leases require feature version 2");
+  const TimePoint arrival_time = get_loop().get_time();
+  acknowledge_recalls({request.holder, request.acknowledged_count});
+  if (!has_holder(request.holder) || !is_bug_planted("lease.renewal_skips_confirmation")) {
+    CO_RETURN_IF_ERROR(co_await request_confirmation().get_value());
+  }
+  if (!holders_.contains(request.holder.id)) {
+    if (holders_.size() >= holder_limit_) remove_holders(Duration());
+    if (holders_.size() >= holder_limit_) {
+      co_return make_error(ErrorCode::kUnavailable, "the lane has the maximum of {} lease holders",
+                           holder_limit_);
+    }
+    holders_.emplace(request.holder.id, std::make_shared<Holder>());
+  }
+  Holder& holder = *holders_.at(request.holder.id);
+  holder.expiry = std::max(holder.expiry, arrival_time + kLeaseExpiryWait);
+  holder.send_recalls = std::move(send_recalls);
+  if (is_bug_planted("lease.renewal_omits_recalls"))
+    co_return RecallBatch{holder.recalls.epoch, holder.recalls.first_index};
+  co_return holder.recalls;
+}
+
+void LeaseBroker::acknowledge_recalls(const AcknowledgeRecallsRequest& request) {
+  Holder* holder = find_holder(request.holder);
+  if (holder == nullptr) return;
+  auto& [epoch, first_index, keys] = holder->recalls;
+  const uint64_t count = request.is_final
+                             ? holder->get_recall_count()
+                             : std::min(request.acknowledged_count, holder->get_recall_count());
+  if (count < first_index) return;
+  keys.erase(keys.begin(), keys.begin() + static_cast<ptrdiff_t>(count - first_index));
+  queued_recall_count_ -= count - first_index;
+  holder->acknowledged_count = first_index = count;
+  holder->acknowledgments.notify_all();
+  if (request.is_final) holders_.erase(request.holder.id);
+}
+
+bool LeaseBroker::accept_grant(const ReadStart& start, const LeaseKey& key,
+                               std::span<const ShardId> shards) {
+  if (start.broker != id_) return false;
+  const auto was_recalled = [&](uint32_t hash) {
+    return last_recall_counts_[hash % kRecallBucketCount] > start.recall_count;
+  };
+  if (was_recalled(hash_lease_key(key)) ||
+      std::ranges::any_of(shards, was_recalled, &ShardId::value)) {
+    record_coverage("lease.shard_grant_overtaken");
+    if (!is_bug_planted("lease.gateway_keeps_overtaken_grant")) return false;
+  }
+  evict_keys();
+  auto& known_shards = keys_[key].shards;
+  for (const ShardId shard : shards) {
+    if (std::ranges::count(known_shards, shard) == 0) known_shards.push_back(shard);
+  }
+  return true;
+}
+
+std::vector<EntryName> LeaseBroker::list_ungranted_subdirectories(InodeId directory,
+                                                                  LeaseHolderId holder,
+                                                                  size_t name_limit) const {
+  std::vector<EntryName> names;
+  size_t name_count = 0;
+  for (auto held = keys_.upper_bound({directory, LeaseScope::kPath});
+       held != keys_.end() && held->first.directory == directory; ++held) {
+    if (++name_count > name_limit) return {};
+    if (!held->second.holders.contains(holder)) names.push_back({directory, held->first.name});
+  }
+  return names;
+}
+
+std::optional<LeaseGrant> LeaseBroker::grant_keys(LeaseHolder holder,
+                                                  std::span<const LeaseKey> keys,
+                                                  LeaseGrant grant) {
+  const Holder* state = find_holder(holder);
+  // In a damaged tree, an inode's type can differ from that under which it was leased.
+  const auto is_held = [this](const LeaseKey& key) { return keys_.contains(key); };
+  if (state == nullptr || !std::ranges::all_of(keys, is_held)) return std::nullopt;
+  for (const LeaseKey& key : keys) {
+    if (keys_.at(key).holders.insert(holder.id).second) ++grant_count_;
+  }
+  grant.recall_count = state->get_recall_count();
+  evict_keys();
+  return grant;
+}
+
+LeaseBroker::Holder* LeaseBroker::find_holder(LeaseHolder holder) const {
+  const auto state = holders_.find(holder.id);
+  if (state == holders_.end() || state->second->recalls.epoch != holder.epoch) return nullptr;
+  return state->second.get();
+}
+
+Future<Result<metadata::BrokerIncarnation>> LeaseBroker::request_confirmation() {
+  if (!next_confirmation_) next_confirmation_.emplace();
+  renewal_arrivals_.notify_all();
+  return *next_confirmation_;
+}
+
+Task<bool> LeaseBroker::confirm_values(Duration timeout) {
+  if (is_bug_planted("lease.read_skips_confirmation")) co_return true;
+  const metadata::BrokerIncarnation incarnation = id_.incarnation;
+  const auto confirmation = request_confirmation();
+  has_waiting_read_ = true;
+  read_arrivals_.notify_all();
+  if (!co_await confirmation.wait_for(timeout)) co_return false;
+  co_return co_await confirmation.get_value() == incarnation;
+}
+
+Task<> LeaseBroker::run_confirmations() {
+  bool has_registry = false;
+  uint64_t registered_recovery_nonce = 0;
+  while (true) {
+    if (!next_confirmation_) co_await renewal_arrivals_.wait();
+    const auto confirmation = std::exchange(next_confirmation_, std::nullopt).value();
+    has_waiting_read_ = false;
+    const TimePoint start_time = get_loop().get_time();
+    metadata::BrokerId id = id_;
+    const uint64_t recovery_nonce = router_.get_map().recovery_nonce;
+    if (recovery_nonce != registered_recovery_nonce) id.incarnation = {};
+    if (!has_registry) id.registry_shard = choose_registry_shard();
+    const Result<metadata::BrokerIncarnation> incarnation =
+        co_await router_.call_leader(id.registry_shard, metadata::ConfirmBrokerRequest{id});
+    has_registry = incarnation.has_value();
+    if (incarnation && *incarnation != id_.incarnation) {
+      if (ended_incarnations_.size() >= kMaximumEndedIncarnationCount) ended_incarnations_.clear();
+      ended_incarnations_[id_.incarnation] = get_loop().get_time() + kLeaseExpiryWait;
+      id.incarnation = *incarnation;
+      id_ = id;
+      registered_recovery_nonce = recovery_nonce;
+      holders_.clear();
+      keys_.clear();
+      grant_count_ = 0;
+      queued_recall_count_ = 0;
+      values_ = {};
+    }
+    confirmation.set_value(incarnation);
+    if (start_time >= next_holder_removal_time_) {
+      next_holder_removal_time_ = start_time + kHolderRetention / 4;
+      remove_holders(kHolderRetention);
+    }
+    const Duration delay =
+        std::max(start_time + kConfirmationInterval - get_loop().get_time(), Duration());
+    if (!incarnation) {
+      co_await sleep_for(delay);
+    } else if (!has_waiting_read_) {
+      co_await read_arrivals_.wait_for(delay);
+    }
+  }
+}
+
+// The registry is needed when this node has failed, so it should not share that failure.
+ShardId LeaseBroker::choose_registry_shard() const {
+  const ClusterMap& map = router_.get_map();
+  const auto get_outer_domain = [&](NodeId node) {
+    const NodeInfo* info = map.find_node(node);
+    const std::string_view domain = info != nullptr ? std::string_view(info->failure_domain) : "";
+    return domain.substr(0, domain.find('/'));
+  };
+  const auto shares_failures = [&, domain = get_outer_domain(id_.node)](NodeId node) {
+    return node == id_.node || (!domain.empty() && get_outer_domain(node) == domain);
+  };
+  std::array<const ShardInfo*, kRegistryCandidateCount> candidates{};
+  for (auto& shard : candidates) {
+    shard = &map.shards[get_loop().generate_random() % map.shards.size()];
+    // A shard that is being created may still be abandoned, and could then fence nobody.
+    if (shard->is_abandoned || (!shard->accepts_directories && !shard->initial_disks.empty()))
+      shard = map.find_shard(kRootShard);
+  }
+  const auto get_cost = [&](const ShardInfo* shard) {
+    return std::tuple(!router_.is_shard_reachable(shard->id),
+                      !shard->replicas.empty() && shares_failures(shard->replicas.front()),
+                      std::ranges::count_if(shard->replicas, shares_failures));
+  };
+  return std::ranges::min(candidates, {}, get_cost)->id;
+}
+
+Task<Result<rpc::Empty>> LeaseBroker::serve_recall(metadata::RecallKeyRequest request) {
+  if (request.incarnation != id_.incarnation) {
+    CO_RETURN_IF_ERROR(co_await wait_for_ended_incarnation(request.incarnation));
+    co_return rpc::Empty();
+  }
+  last_recall_counts_[hash_lease_key(request.key) % kRecallBucketCount] = ++recall_count_;
+  revoke_key(request.key);
+  co_await wait_for_revocations(&request.key);
+  co_return rpc::Empty();
+}
+
+Task<Result<std::vector<LeaseKey>>> LeaseBroker::list_held_keys(
+    metadata::ListHeldKeysRequest request) {
+  std::vector<LeaseKey> keys;
+  if (request.incarnation != id_.incarnation) {
+    CO_RETURN_IF_ERROR(co_await wait_for_ended_incarnation(request.incarnation));
+    co_return keys;
+  }
+  // Discards the grants of earlier leaders that are still in flight.
+  last_recall_counts_[request.shard.value % kRecallBucketCount] = ++recall_count_;
+  for (const auto& [key, state] : keys_) {
+    if (std::ranges::count(state.shards, request.shard) > 0) keys.push_back(key);
+  }
+  co_await wait_for_revocations(nullptr);
+  if (is_bug_planted("lease.keys_outlast_leader")) keys.clear();
+  co_return keys;
+}
+
+// The caller cannot fence the incarnation if it ended because its registry shard has no majority.
+Task<Status> LeaseBroker::wait_for_ended_incarnation(metadata::BrokerIncarnation incarnation) {
+  const auto ended = ended_incarnations_.find(incarnation);
+  if (ended == ended_incarnations_.end())
+    co_return make_error(ErrorCode::kNotFound, "broker incarnation {} has ended", incarnation);
+  co_await sleep_for(std::max(ended->second - get_loop().get_time(), Duration()));
+  co_return Status();
+}
+
+// Includes those of evictions, of other partitions and of earlier leaders.
+Task<> LeaseBroker::wait_for_revocations(const LeaseKey* key) {
+  auto [revocation, end] = key != nullptr ? revocations_.equal_range(*key)
+                                          : std::pair(revocations_.begin(), revocations_.end());
+  std::vector<Future<rpc::Empty>> completions;
+  for (; revocation != end; ++revocation) completions.push_back(revocation->second);
+  for (const Future<rpc::Empty>& completion : completions) co_await completion.get_value();
+}
+
+void LeaseBroker::revoke_key(LeaseKey key) {
+  const auto node = keys_.extract(key);
+  if (!node) return;
+  values_.erase_key(key);
+  grant_count_ -= node.mapped().holders.size();
+  std::vector<ExpectedAcknowledgment> expected;
+  for (const LeaseHolderId id : node.mapped().holders) {
+    const auto iterator = holders_.find(id);
+    if (iterator == holders_.end()) continue;
+    Holder& holder = *iterator->second;
+    holder.send_recalls({holder.recalls.epoch, holder.get_recall_count(), {key}});
+    holder.recalls.keys.push_back(key);
+    ++queued_recall_count_;
+    const bool is_idle = holder.expiry <= get_loop().get_time();
+    if (!is_idle) expected.push_back({iterator->second, holder.get_recall_count(), holder.expiry});
+    if ((is_idle && holder.recalls.keys.size() > kMaximumRecallsOfIdleHolder) ||
+        queued_recall_count_ > grant_limit_ || should_force_path("lease.overflow_recalls")) {
+      queued_recall_count_ -= holder.recalls.keys.size();
+      holder.recalls = {LeaseEpoch(get_loop().generate_random()), holder.get_recall_count()};
+    }
+  }
+  if (!expected.empty() && !is_bug_planted("lease.gateway_skips_wait"))
+    tasks_.spawn_task(wait_for_acknowledgments(std::move(key), std::move(expected)));
+}
+
+Task<> LeaseBroker::wait_for_acknowledgments(LeaseKey key,
+                                             std::vector<ExpectedAcknowledgment> expected) {
+  const auto revocation = revocations_.emplace(std::move(key), Future<rpc::Empty>());
+  for (const auto& [holder, recall_count, expiry] : expected) {
+    while (holder->acknowledged_count < recall_count && get_loop().get_time() < expiry) {
+      if (!co_await holder->acknowledgments.wait_for(expiry - get_loop().get_time()))
+        record_coverage("lease.holder_expiry_awaited");
+    }
+  }
+  revocation->second.set_value({});
+  revocations_.erase(revocation);
+}
+
+// Hits in clients do not reach the broker, so it evicts keys in turn, whatever their use.
+void LeaseBroker::evict_keys() {
+  while (std::max(grant_count_, keys_.size()) > grant_limit_ ||
+         values_.get_byte_count() > kMaximumValueBytes) {
+    const auto next = keys_.upper_bound(last_evicted_key_);
+    last_evicted_key_ = (next != keys_.end() ? next : keys_.begin())->first;
+    record_coverage("lease.evicted_by_broker");
+    revoke_key(last_evicted_key_);
+  }
+}
+
+void LeaseBroker::remove_holders(Duration minimum_idle_time) {
+  const TimePoint now = get_loop().get_time();
+  absl::erase_if(holders_, [&](const auto& holder) {
+    if (holder.second->expiry + minimum_idle_time >= now) return false;
+    queued_recall_count_ -= holder.second->recalls.keys.size();
+    return true;
+  });
+}
+
+}  // namespace reelfs::gateway

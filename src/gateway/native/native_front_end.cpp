@@ -1,0 +1,402 @@
+#include "gateway/native/native_front_end.h"
+
+#include "gateway/access/client_access.h"
+#include "protocol/export_operations.h"
+#include "topology/revocation_query.h"
+
+namespace reelfs::gateway {
+namespace {
+
+struct CachedAccess {
+  MapVersion map_version;
+  Result<ClientAccess> access;
+};
+
+const Result<ClientAccess>& get_client_access(const ClusterMap& map, rpc::CallContext call) {
+  const auto* cached = std::any_cast<CachedAccess>(call.connection_state);
+  if (cached == nullptr || cached->map_version != map.version) {
+    cached = &call.connection_state->emplace<CachedAccess>(
+        map.version, ClientAccess::create_access(map, *call.identity, *call.peer_address));
+  }
+  return cached->access;
+}
+
+template <typename Response>
+Task<Result<Response>> return_error(Error error) {
+  co_return make_error(std::move(error));
+}
+
+template <typename Response>
+Task<Result<Response>> convert_response(ClientAccess access, Task<Result<Response>> task) {
+  Result<Response> response = co_await task;
+  if (response) access.convert_response(*response);
+  co_return response;
+}
+
+template <typename Response>
+Task<Result<Response>> clamp_response_times(Task<Result<Response>> task) {
+  Result<Response> response = co_await task;
+  if (!response) co_return response;
+  visit_response_attributes(*response, [](Attributes& attributes) {
+    attributes.access_time = clamp_to_wall_time(attributes.access_time);
+    attributes.modification_time = clamp_to_wall_time(attributes.modification_time);
+  });
+  co_return response;
+}
+
+Task<Result<ClusterFeatures>> get_cluster_features(const ShardRouter& router) {
+  const FeatureVersion version = router.get_map().feature_version;
+  co_return ClusterFeatures{.has_wide_times = version >= kFeatureVersion2,
+                            .has_held_directories = version >= kFeatureVersion2,
+                            .has_leases = version >= kFeatureVersion2,
+                            .upload_size = select_upload_size(router.get_map())};
+}
+
+Task<Result<ObsoletePollRequest::Response>> answer_obsolete_poll(bool is_final) {
+  if (!is_final) co_await sleep_for(ObsoletePollRequest::kMaximumWait);
+  co_return ObsoletePollRequest::Response();
+}
+
+// Returns the part of a request that is measured.
+template <typename Request>
+const auto& get_operation(const Request& request) {
+  if constexpr (requires { request.read_request; }) {
+    return request.read_request;
+  } else {
+    return request;
+  }
+}
+
+InodeId get_read_directory(const LookupRequest& request) { return request.entry.directory; }
+InodeId get_read_directory(const ReadDirectoryRequest& request) { return request.directory; }
+
+template <typename Request>
+auto execute_confined_request(Gateway& gateway, Request request, InodeId export_root) {
+  return gateway.execute_request(ConfinedRequest<Request>{std::move(request), export_root});
+}
+
+// No lease covers a `.snapshot` directory.
+template <typename Request, typename Response = LeasedResponse<typename Request::Response>>
+Task<Result<Response>> execute_confined_request(Gateway& gateway, LeasedRequest<Request> request,
+                                                InodeId export_root) {
+  CO_ASSIGN_OR_RETURN(auto value, co_await execute_confined_request(
+                                      gateway, std::move(request.read_request), export_root));
+  co_return Response{.read_response = std::move(value)};
+}
+
+template <typename Request>
+auto start_request(Gateway& gateway, Request request, [[maybe_unused]] const ClientAccess* access,
+                   rpc::CallContext /*call*/) {
+  if constexpr (requires { get_read_directory(get_operation(request)); }) {
+    if (is_snapshot_directory(get_read_directory(get_operation(request)))) {
+      return execute_confined_request(gateway, std::move(request),
+                                      access != nullptr ? access->get_export_root() : kRootInode);
+    }
+  }
+  return gateway.execute_request(std::move(request));
+}
+
+auto start_request(Gateway& gateway, RenewLeaseRequest request, const ClientAccess* access,
+                   rpc::CallContext call) {
+  auto send_recalls = [access = access != nullptr ? std::optional(*access) : std::nullopt,
+                       path = call.reply_path != nullptr ? *call.reply_path
+                                                         : rpc::ReplyPath()](RecallBatch recalls) {
+    if (access) access->convert_response(recalls);
+    // The next renewal returns the recalls of a lost message.
+    static_cast<void>(path.try_send_message(recalls));
+  };
+  return gateway.renew_lease(request, std::move(send_recalls));
+}
+
+Task<Result<Attributes>> read_exported_parent(Gateway& gateway, InodeId inode,
+                                              InodeId export_root) {
+  const auto read_attributes = [&gateway](InodeId directory) {
+    return gateway.execute_request(GetAttributesRequest{directory});
+  };
+  CO_ASSIGN_OR_RETURN(const Attributes child, co_await read_attributes(inode));
+  if (child.type != FileType::kDirectory) co_return make_error(ErrorCode::kNotDirectory);
+  CO_ASSIGN_OR_RETURN(const bool is_exported,
+                      co_await is_inside_export(child.parent, export_root, read_attributes));
+  if (!is_exported) co_return make_error(ErrorCode::kStaleInode);
+  co_return co_await read_attributes(child.parent);
+}
+
+auto start_request(Gateway& gateway, GetParentRequest request, const ClientAccess* access,
+                   rpc::CallContext /*call*/) {
+  return read_exported_parent(gateway, request.inode,
+                              access != nullptr ? access->get_export_root() : kRootInode);
+}
+
+Task<Result<OpenDirectoryResponse>> open_directory(Gateway& gateway, OpenDirectoryRequest request,
+                                                   Proof listing_proof) {
+  CO_RETURN_IF_ERROR(co_await gateway.execute_request(
+      CheckAccessRequest{std::move(request.credentials), request.directory, kAccessRead}));
+  co_return OpenDirectoryResponse{listing_proof};
+}
+
+auto start_request(Gateway& gateway, OpenDirectoryRequest request, const ClientAccess* access,
+                   rpc::CallContext /*call*/) {
+  const Proof proof =
+      access != nullptr ? access->compute_listing_proof(request.directory) : Proof();
+  return open_directory(gateway, std::move(request), proof);
+}
+
+Task<Result<RootSquashing>> get_root_squashing(const ShardRouter& router, Gateway& gateway,
+                                               rpc::CallContext call) {
+  if (call.identity->role != PeerRole::kClient) co_return RootSquashing();
+  const bool has_export = !call.identity->export_path.empty();
+  if (has_export) CO_RETURN_IF_ERROR(co_await gateway.get_map_lease().ensure_validity());
+  const Result<ClientAccess>& access = get_client_access(router.get_map(), call);
+  if (!access) co_return make_error(access.error());
+  co_return RootSquashing{access->squashes_root(), has_export};
+}
+
+// A client without an export is taken to have had the directory that is now at its path.
+Task<Result<InodeId>> find_export_root(Gateway& gateway, const Result<ClientAccess>& access,
+                                       const std::string& path) {
+  if (access) co_return access->get_export_root();
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> names, split_export_path(path));
+  InodeId root = kRootInode;
+  for (const std::string& name : names) {
+    CO_ASSIGN_OR_RETURN(const Attributes child,
+                        co_await gateway.execute_request(LookupRequest{{}, {root, name}}));
+    root = child.inode;
+  }
+  co_return root;
+}
+
+// Returns the directory that was exported at the client's path when it got the proofs of `request`,
+// unless those are valid for `access`.
+template <Mutation Request>
+std::optional<InodeId> find_former_root(const ClusterMap& map, const PeerIdentity& identity,
+                                        const Result<ClientAccess>& access,
+                                        const Request& request) {
+  const auto has_valid_proofs = [&](InodeId root) {
+    const ClientAccess candidate = ClientAccess::create_for_root(map, identity, root);
+    Request copy = request;
+    return candidate.matches_root_proof(request) && candidate.admit_request(copy).has_value();
+  };
+  if (std::ranges::count(map.former_exports, identity.export_path, &FormerExport::path) == 0 ||
+      (access && has_valid_proofs(access->get_export_root()))) {
+    return std::nullopt;
+  }
+  std::optional<InodeId> root;
+  for (const FormerExport& former : map.former_exports) {
+    if (former.path == identity.export_path && has_valid_proofs(former.root)) root = former.root;
+  }
+  return root;
+}
+
+// Succeeds if another copy of the admitted `request` has succeeded, whose reply it then replays.
+template <Mutation Request>
+Task<Status> record_refusal(Gateway& gateway, Request& request, Error error) {
+  // With a false hint, the request could run at a shard that lacks its record.
+  request.id.prior_owner.reset();
+  CO_RETURN_IF_ERROR(co_await gateway.execute_request(metadata::RefuseRequest{
+      request.id, metadata::get_mutation_target(request), std::move(error)}));
+  co_return Status();
+}
+
+// The export may have allowed another copy of `request`, so its record decides the reply.
+template <Mutation Request, typename Response = typename Request::Response>
+Task<Result<Response>> refuse_mutation(const ShardRouter& router, Gateway& gateway,
+                                       PeerIdentity identity, Result<ClientAccess> refusing_access,
+                                       Request request, Error error) {
+  const std::optional<InodeId> former_root =
+      find_former_root(router.get_map(), identity, refusing_access, request);
+  Result<InodeId> root = former_root.value_or(InodeId());
+  if (!former_root)
+    root = co_await find_export_root(gateway, refusing_access, identity.export_path);
+  if (!root) co_return make_error(is_transient(root.error().code) ? root.error() : error);
+  const ClientAccess access = ClientAccess::create_for_root(router.get_map(), identity, *root);
+  if (!access.admit_request(request)) co_return make_error(std::move(error));
+  CO_RETURN_IF_ERROR(co_await record_refusal(gateway, request, std::move(error)));
+  Task<Result<Response>> replay = gateway.execute_request(request);
+  if (!request.proofs.accepts_wide_times) replay = clamp_response_times(std::move(replay));
+  if (access.is_confined()) replay = convert_response(access, std::move(replay));
+  co_return co_await replay;
+}
+
+// Fails if a directory of the admitted `request` has been moved out of the export. A snapshot is
+// checked when it is entered.
+template <typename Request>
+Task<Status> check_directories_are_exported(Gateway& gateway, const Request& request,
+                                            InodeId export_root) {
+  std::vector<InodeId> inodes;
+  visit_request_inodes(request, [&](InodeId inode, Proof /*proof*/) {
+    if (std::ranges::count(inodes, inode) == 0) inodes.push_back(inode);
+  });
+  for (const InodeId inode : inodes) {
+    if (is_snapshot_inode(inode) && !is_snapshot_directory(inode)) continue;
+    const auto root = co_await gateway.get_ancestor_finder().find_ancestor(
+        inode, [export_root](InodeId ancestor) { return ancestor == export_root; });
+    if (has_error(root, ErrorCode::kNotDirectory)) continue;
+    CO_RETURN_IF_ERROR(root);
+    if (!*root)
+      co_return make_error(ErrorCode::kStaleInode, "directory {} has left the export", inode);
+  }
+  co_return Status();
+}
+
+// `access` is null for an administrator or a node.
+template <typename Request, typename Response = typename Request::Response>
+Task<Result<Response>> execute_admitted_request(Gateway& gateway, Request&& request,
+                                                const ClientAccess* access, rpc::CallContext call) {
+  using Operation = std::remove_cvref_t<decltype(get_operation(request))>;
+  constexpr bool kCreatesSession = std::is_same_v<Request, CreateSessionRequest>;
+  // These are not operations of applications.
+  constexpr bool kManagesLeases = requires(Operation operation) { operation.holder; };
+  if constexpr (kCreatesSession) request.credential = *call.identity;
+  if constexpr (requires { request.lock; }) {
+    if (request.lock.process_id == kNfsProcessId) request.lock.process_id = kUnknownProcessId;
+  }
+  ActivityMeter& meter = gateway.get_meter();
+  if constexpr (!kManagesLeases)
+    meter.count_request(get_operation(request), call.identity->name, *call.peer_address);
+  [[maybe_unused]] bool clamps_times = false;
+  if constexpr (ResponseWithAttributes<Response>) clamps_times = !request.proofs.accepts_wide_times;
+  Task<Result<Response>> task =
+      start_request(gateway, std::forward<Request>(request), access, call);
+  if constexpr (ResponseWithAttributes<Response>) {
+    if (clamps_times) task = clamp_response_times(std::move(task));
+  }
+  if constexpr (!kManagesLeases) task = meter.measure_call(Operation::kMethod, std::move(task));
+  if (access == nullptr || (!kCreatesSession && !access->is_confined())) return task;
+  return convert_response(*access, std::move(task));
+}
+
+// The requests that read the content of a directory, or change one.
+template <typename Request>
+concept DirectoryRequest = requires(Request request) { get_operation(request).entry; } ||
+                           requires(Request request) { get_operation(request).directory; } ||
+                           std::is_same_v<Request, SetAttributesRequest> ||
+                           std::is_same_v<Request, GetExtendedAttributeRequest> ||
+                           std::is_same_v<Request, ListExtendedAttributesRequest> ||
+                           std::is_same_v<Request, SetExtendedAttributeRequest>;
+
+template <DirectoryRequest Request, typename Response = typename Request::Response>
+Task<Result<Response>> execute_inside_export(Gateway& gateway, Request request, ClientAccess access,
+                                             rpc::CallContext call) {
+  Status status =
+      co_await check_directories_are_exported(gateway, request, access.get_export_root());
+  if constexpr (Mutation<Request>) {
+    if (has_error(status, ErrorCode::kStaleInode))
+      status = co_await record_refusal(gateway, request, status.error());
+  }
+  CO_RETURN_IF_ERROR(status);
+  co_return co_await execute_admitted_request(gateway, std::move(request), &access, call);
+}
+
+// These concern only the sender's own locks, so they need no export.
+template <typename Request>
+bool is_lock_release([[maybe_unused]] const Request& request) {
+  if constexpr (std::is_same_v<Request, SetLockRequest>) {
+    return request.lock.type == LockType::kUnlock && request.lock.session == request.id.session &&
+           request.inode != kRootInode;
+  } else {
+    return std::is_same_v<Request, CloseSessionRequest>;
+  }
+}
+
+template <typename Request, typename Response = typename Request::Response>
+Task<Result<Response>> admit_and_execute(const ShardRouter& router, Gateway& gateway,
+                                         Request&& request, rpc::CallContext call) {
+  if (call.identity->role != PeerRole::kClient)
+    return execute_admitted_request(gateway, std::forward<Request>(request), nullptr, call);
+  std::optional<Result<ClientAccess>> release_access;
+  if (is_lock_release(request))
+    release_access = ClientAccess::create_for_root(router.get_map(), *call.identity, kRootInode);
+  const Result<ClientAccess>& access =
+      release_access ? *release_access : get_client_access(router.get_map(), call);
+  if constexpr (Mutation<Request>) {
+    Status status = access ? access->check_write_access(request) : make_error(access.error());
+    if (status && access->is_confined() &&
+        find_former_root(router.get_map(), *call.identity, access, request))
+      status = make_error(ErrorCode::kStaleInode, "another directory is exported at {}",
+                          call.identity->export_path);
+    if (!status) {
+      return refuse_mutation(router, gateway, *call.identity, access,
+                             std::forward<Request>(request), std::move(status.error()));
+    }
+  }
+  if (!access) return return_error<Response>(access.error());
+  if (Status status = access->admit_request(request); !status) {
+    return return_error<Response>(std::move(status.error()));
+  }
+  if constexpr (DirectoryRequest<Request>) {
+    if (access->is_confined())
+      return execute_inside_export(gateway, std::forward<Request>(request), *access, call);
+  }
+  return execute_admitted_request(gateway, std::forward<Request>(request), &*access, call);
+}
+
+template <typename Request, typename Response = typename Request::Response>
+Task<Result<Response>> confirm_map_and_execute(const ShardRouter& router, Gateway& gateway,
+                                               Request request, rpc::CallContext call) {
+  CO_RETURN_IF_ERROR(co_await gateway.get_map_lease().ensure_validity());
+  // The connection was admitted by an earlier map, and gives the resend its final error.
+  if (is_revoked(router.get_map().revocations, *call.identity))
+    co_return make_error(ErrorCode::kUnavailable);
+  co_return co_await admit_and_execute(router, gateway, std::move(request), call);
+}
+
+// Without an export only the revocations matter, which the node may have missed before its start.
+template <typename Request, typename Response = typename Request::Response>
+Task<Result<Response>> serve_request(const ShardRouter& router, Gateway& gateway, Request&& request,
+                                     rpc::CallContext call) {
+  MapLease& lease = gateway.get_map_lease();
+  if (call.identity->export_path.empty() ? lease.was_confirmed() : lease.check_validity())
+    return admit_and_execute(router, gateway, std::forward<Request>(request), call);
+  return confirm_map_and_execute(router, gateway, std::forward<Request>(request), call);
+}
+
+Task<Result<std::vector<Revocation>>> list_revocations(const ShardRouter& router, Gateway& gateway,
+                                                       ListRevocationsRequest request) {
+  // A revoked node fails here, because it receives no further map.
+  CO_RETURN_IF_ERROR(co_await gateway.get_map_lease().ensure_validity());
+  const std::vector<Revocation>& revocations = router.get_map().revocations;
+  co_return revocations.size() > request.known_count ? revocations : std::vector<Revocation>();
+}
+
+template <typename... Requests>
+void register_requests(ShardRouter& router, Gateway& gateway) {
+  (router.get_endpoint().register_handler<Requests>(
+       PeerRole::kClient,
+       [&router, &gateway](Requests request, rpc::CallContext call) {
+         return serve_request(router, gateway, std::move(request), call);
+       }),
+   ...);
+}
+
+}  // namespace
+
+void register_native_front_end(ShardRouter& router, Gateway& gateway) {
+  router.get_endpoint().register_handler<ObsoletePollRequest>(
+      PeerRole::kClient, [](const ObsoletePollRequest& request, rpc::CallContext) {
+        return answer_obsolete_poll(request.is_final);
+      });
+  router.get_endpoint().register_handler<GetClusterFeaturesRequest>(
+      PeerRole::kClient, [&router](GetClusterFeaturesRequest, rpc::CallContext) {
+        return get_cluster_features(router);
+      });
+  router.get_endpoint().register_handler<GetRootSquashingRequest>(
+      PeerRole::kClient, [&router, &gateway](GetRootSquashingRequest, rpc::CallContext call) {
+        return get_root_squashing(router, gateway, call);
+      });
+  router.get_endpoint().register_handler<ListRevocationsRequest>(
+      PeerRole::kClient, [&router, &gateway](ListRevocationsRequest request, rpc::CallContext) {
+        return list_revocations(router, gateway, request);
+      });
+  register_requests<
+      LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
+      RemoveExpectedDirectoryRequest, ReplaceExpectedDirectoryRequest, ReadDirectoryRequest,
+      GetDirectoryLayoutRequest, GetAttributesRequest, SetAttributesRequest, CheckAccessRequest,
+      ReadSymlinkRequest, GetExtendedAttributeRequest, ListExtendedAttributesRequest,
+      SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest, LocateDataRequest,
+      UploadRequest, AllocateRequest, SeekRequest, SetLockRequest, TestLockRequest,
+      CreateSessionRequest, KeepAliveRequest, CloseSessionRequest, RenewLeaseRequest,
+      AcknowledgeRecallsRequest, LeasedRequest<LookupRequest>, LeasedRequest<GetAttributesRequest>,
+      LeasedRequest<ReadDirectoryRequest>, GetParentRequest, OpenDirectoryRequest>(router, gateway);
+}
+
+}  // namespace reelfs::gateway

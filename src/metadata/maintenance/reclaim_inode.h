@@ -1,0 +1,15 @@
+#pragma once
+
+#include "metadata/content/content_editor.h"
+
+namespace reelfs::metadata::file {
+
+// Erases the inode with its content, locks and extended attributes. The blocks of a large file are
+// left to a pending erasure. Adds to `outcome`.
+void reclaim_inode(storage::View& view, InodeId inode, InodeRow row, const Options& options,
+                   EditOutcome& outcome);
+// Erases only the blocks and the tail of an inode whose reclamation has to wait. Adds to `outcome`.
+void reclaim_blocks(storage::View& view, InodeId inode, InodeRow row, const Options& options,
+                    EditOutcome& outcome);
+
+}  // namespace reelfs::metadata::file

@@ -1,0 +1,307 @@
+// Mounts of an export, whose root is squashed and whose rules and location can change.
+#include <gtest/gtest-spi.h>
+#include <linux/openat2.h>
+#include <sys/mount.h>
+#include <sys/syscall.h>
+
+#include <future>
+
+#include "base/time.h"
+#include "cluster/support/mount_semantics_fixture.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+class MountExportTest : public MountSemanticsTest {
+ protected:
+  // Mounts a/show at `show`.
+  [[nodiscard]] Outcome mount_export(std::string_view options) const {
+    return run_script(fmt::format(R"sh(
+      chmod 755 .; mkdir show; mkdir -m 777 a/show
+      reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 {}
+      reelfs issue-credentials --directory cluster --name worker --export /show --output-directory worker
+      until reelfs mount --config worker/client.toml show; do ((SECONDS < 30)); sleep 0.2; done
+    )sh",
+                                  options));
+  }
+  void TearDown() override {
+    umount2(get_path("show").c_str(), MNT_FORCE | MNT_DETACH);
+    MountSemanticsTest::TearDown();
+  }
+};
+
+TEST_F(MountExportTest, SquashedRootGetsNoReferenceBelowAPrivateDirectory) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  ASSERT_TRUE(run_script(R"sh(
+    setpriv --reuid 4001 sh -ec 'cd show; mkdir -m 700 private; mkdir private/idle private/entered
+      cd private/entered'
+  )sh"));
+  for (const std::string path : {"show/private/idle", "show/private/entered"}) {
+    EXPECT_FALSE(open_file(path, O_PATH).is_open()) << path;
+    EXPECT_TRUE(expect_failure("stat " + path, 1, "Permission denied"));
+  }
+}
+
+TEST_F(MountExportTest, SquashedRootHasOnlyTheRightsOfItsGroups) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  ASSERT_TRUE(
+      run_script("install -d -o 4001 -g 3000 -m 770 a/show/artists; mkfifo -m 600 a/show/fifo"));
+  for (const char* command : {"cd show/artists", ": <show/artists", ": <>show/fifo"})
+    EXPECT_TRUE(expect_failure(command, 1, "Permission denied")) << command;
+  EXPECT_TRUE(run_script("setpriv --groups 3000 env -C show/artists ls"));
+}
+
+TEST_F(MountExportTest, RootThatIsMovedBelowAFormerChildStaysUsable) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  ASSERT_TRUE(run_script("mkdir -p show/{season,shot/take}"));
+  const FileDescriptor season = open_file("show/season", O_RDONLY);
+  ASSERT_TRUE(run_script("mv a/show/season a; mv a/show a/season/pilot"));
+  auto error_number = std::async(std::launch::async, [&] {
+    return get_error_number(faccessat(season.get_value(), "pilot/shot/take", F_OK, 0));
+  });
+  if (error_number.wait_for(1min) != std::future_status::ready)
+    umount2(get_path("show").c_str(), MNT_FORCE);
+  // The child has left the export.
+  const int result = error_number.get();
+  ASSERT_TRUE(result == ESTALE || result == ENOENT) << result;
+  EXPECT_TRUE(run_script("ls show/shot/take"));
+}
+
+TEST_F(MountExportTest, DirectoryThatLeftTheExportIsStaleAndNotEmpty) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir a/show/shot; touch a/show/shot/frame
+    perl -e 'opendir(D, "show/shot") && rename("a/show/shot", "a/shot") or die $!;
+      do { rewinddir(D); $! = 0 } while defined(readdir(D));
+      $!{ESTALE} or die "readdir: $!"'
+  )sh"));
+}
+
+TEST_F(MountExportTest, MountKeepsItsSyncFlagWhenItBecomesWritable) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_TRUE(run_script(R"sh(
+    mount --internal-only -o remount,ro,sync show
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
+    until test -w show; do ((SECONDS < 60)); sleep 0.2; done
+    findmnt -no FS-OPTIONS show | grep -w sync
+  )sh"));
+}
+
+TEST_F(MountExportTest, MountBecomesWritableWithItsExport) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_TRUE(run_script(R"sh(
+    test ! -w show
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
+    until touch show/frame; do ((SECONDS < 60)); sleep 0.2; done
+    findmnt -no VFS-OPTIONS show
+  )sh",
+                         "rw,nosuid,nodev,noatime"));
+}
+
+TEST_F(MountExportTest, ChangeOfRootSquashingAppliesToCachedFiles) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  EXPECT_TRUE(run_script(R"sh(
+    install -o 4001 -m 600 /dev/null a/show/secret
+    change_export() {
+      reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write "$@"
+    }
+    change_export --no-root-squash
+    until cat show/secret; do ((SECONDS < 60)); sleep 0.1; done
+    sleep 1
+    for _ in {1..20}; do cat show/secret; sleep 0.1; done
+    change_export
+    while cat show/secret; do ((SECONDS < 120)); sleep 0.1; done
+  )sh"));
+}
+
+TEST_F(MountExportTest, WorkingDirectoryFollowsIntoAParentThatWasNotLookedUp) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  EXPECT_TRUE(run_script(R"sh(
+    top=$PWD
+    mkdir -p a/show/{wip/shot,final/sequence}
+    cd show/wip/shot
+    mv "$top"/a/show/{wip/shot,final/sequence}
+    until [[ $(readlink /proc/self/cwd) == */final/sequence/shot ]]; do ((SECONDS < 60)); sleep 0.1; done
+  )sh"));
+}
+
+// The check is expected to fail, because a daemon without CAP_SYS_PTRACE cannot decode the chdir.
+TEST_F(MountExportTest, UninspectableSquashedRootCannotEnterAPrivateDirectory) {
+  ASSERT_TRUE(mount_export(""));
+  ASSERT_TRUE(run_script(R"sh(
+    install -d -o 4001 -m 700 a/show/private
+    umount show
+    setpriv --bounding-set -sys_ptrace reelfs mount --config worker/client.toml show
+  )sh"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(run_script("cd show/private")), "show/private");
+}
+
+TEST_F(MountExportTest, BindMountBecomesWritableWithItsExport) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir bound protected; mount --bind show bound; mount -o bind,ro show protected
+    trap 'umount -l bound protected' EXIT
+    grep " $PWD/bound fuse.reelfs ro," /proc/mounts
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
+    until test -w show; do ((SECONDS < 60)); sleep 0.2; done
+    touch bound/frame
+    test ! -w protected
+  )sh"));
+}
+
+TEST_F(MountExportTest, KnownIssueMountWithoutRootBecomesWritableWithItsExport) {
+  ASSERT_TRUE(mount_export(""));
+  const Outcome outcome = run_script(R"sh(
+    unshare --mount bash -euc '
+      mount -t tmpfs -o uid=65534 tmpfs /mnt
+      cp worker/* "$(command -v reelfs)" /mnt; mkdir /mnt/show; chown 65534 /mnt/*
+      mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
+      run_as_user() { setpriv --reuid 65534 --regid 65534 --clear-groups env -C /mnt "$@"; }
+      run_as_user ./reelfs mount --config client.toml --foreground show &>user.log &
+      trap "umount -lc /mnt/show; wait" EXIT
+      until grep -q " /mnt/show " /proc/mounts; do kill -0 $!; sleep 0.1; done
+      reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
+      until grep -q "stays read-only" user.log || run_as_user test -w show; do sleep 0.2; done
+      run_as_user touch show/frame'
+  )sh");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "Read-only file system");
+}
+
+TEST_F(MountExportTest, AccessReportsThatAnExportHasBecomeReadOnly) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  ASSERT_TRUE(run_script(R"sh(
+    install -m 666 /dev/null a/show/frame; mkfifo -m 666 a/show/fifo
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1
+    while touch show/frame; do ((SECONDS < 60)); sleep 0.1; done
+  )sh"));
+  for (const std::string path : {"show", "show/frame"}) {
+    EXPECT_FALSE(run_script("setpriv --reuid 4001 test -w " + path));
+    EXPECT_EQ(get_error_number(access(get_path(path).c_str(), W_OK)), EROFS) << path;
+  }
+  EXPECT_EQ(get_error_number(access(get_path("show/missing").c_str(), W_OK)), ENOENT);
+  EXPECT_TRUE(run_script("test -w show/fifo; : <>show/fifo"));
+}
+
+constexpr char kOverlayAccessScript[] = R"sh(
+  mkdir a/show/shot layers; touch a/show/shot/frame
+  unshare --mount bash -euxc '
+    mount -t tmpfs tmpfs layers; cd layers; mkdir upper work merged
+    mount -t overlay -o lowerdir=../show,upperdir=upper,workdir=work overlay merged
+    test -w merged/shot; test -w merged/shot/frame'
+)sh";
+
+TEST_F(MountExportTest, OverlayOfAReadOnlyExportIsWritable) {
+  if (!run_script("grep -w overlay /proc/filesystems")) GTEST_SKIP() << "overlayfs is not loaded";
+  ASSERT_TRUE(mount_export("--no-root-squash"));
+  EXPECT_TRUE(run_script(kOverlayAccessScript));
+}
+
+TEST_F(MountExportTest, OverlayOfARootSquashedExportIsWritable) {
+  if (!run_script("grep -w overlay /proc/filesystems")) GTEST_SKIP() << "overlayfs is not loaded";
+  ASSERT_TRUE(mount_export("--read-write"));
+  EXPECT_TRUE(run_script(kOverlayAccessScript));
+  EXPECT_TRUE(run_script("test ! -w show/shot; test ! -w show/shot/frame"));
+}
+
+TEST_F(MountExportTest, KnownIssuePropagatedMountBecomesWritableWithItsExport) {
+  ASSERT_TRUE(mount_export(""));
+  const Outcome outcome = run_script(R"sh(
+    mkdir shared copy; mount -t tmpfs --make-shared tmpfs shared; mkdir shared/show
+    mount --bind --make-slave shared copy
+    trap 'umount -l copy shared' EXIT
+    reelfs mount --config worker/client.toml shared/show
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
+    until test -w shared/show; do ((SECONDS < 60)); sleep 0.2; done
+    touch copy/show/frame
+  )sh");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "Read-only file system");
+}
+
+TEST_F(MountExportTest, AccessReportsThatASnapshotIsReadOnly) {
+  ASSERT_TRUE(run_script(
+      "touch a/frame; reelfs snapshot create --config cluster/client.toml --name nightly"));
+  EXPECT_EQ(get_error_number(access(get_path("a/.snapshot/nightly/frame").c_str(), W_OK)), EROFS);
+}
+
+TEST_F(MountExportTest, SquashedRootCannotOpenAPrivateFifoOfAReadOnlyExport) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_TRUE(expect_failure("mkfifo -m 600 a/show/fifo; : <>show/fifo", 1, "Permission denied"));
+}
+
+TEST_F(MountExportTest, SquashedRootGetsAccessDeniedForADirectoryInUse) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  ASSERT_TRUE(run_script(R"sh(
+    setpriv --reuid 4001 sh -ec 'cd show; mkdir -m 700 private private/shot; cd private/shot'
+  )sh"));
+  for (const std::string command : {"mkdir", "rmdir", "readlink -v"})
+    EXPECT_TRUE(expect_failure(command + " show/private/shot", 1, "Permission denied")) << command;
+  EXPECT_TRUE(expect_failure("stat show/private/..", 1, "Permission denied"));
+}
+
+// The mount does not decode chroot, as it does not decode the chdir of a 32-bit program.
+TEST_F(MountExportTest, SquashedRootCannotEnterAPrivateDirectoryWithChroot) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_TRUE(expect_failure(R"sh(
+    install -d -o 4001 -m 700 a/show/private; perl -e 'chroot("show/private") or warn($!), exit 1'
+  )sh",
+                             1, "Permission denied"));
+}
+
+TEST_F(MountExportTest, SquashedRootOfA32BitProgramIsRefused) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  // The program makes one call, and exits with its errno. AT_SYSINFO is the first auxiliary value.
+  const std::string functions = R"sh(
+    expect_errno() {
+      as --32 -o call.o <<<".globl _start; _start: mov 20(%esp), %ebp; $2; $instruction
+        neg %eax; mov %eax, %ebx; mov \$1, %eax; int \$0x80; path: .asciz \"show/fifo\""
+      ld -m elf_i386 -o call call.o
+      status=0; env -i ./call || status=$?
+      ((status == $1)) || { echo "$2; $instruction: status=$status"; exit 1; }
+    }
+    instruction='int $0x80'
+  )sh";
+  // The shell's status for ENOEXEC is 126.
+  if (run_script(functions + "expect_errno 126 'mov $33, %eax; mov $path, %ebx'"))
+    GTEST_SKIP() << "the kernel runs no 32-bit programs";
+  EXPECT_TRUE(run_script(functions + R"sh(
+    mkfifo -m 604 a/show/fifo
+    for instruction in 'int $0x80' 'call *%ebp'; do
+      # access with R_OK and W_OK, and open with O_RDWR
+      expect_errno 0 'mov $33, %eax; mov $path, %ebx; mov $4, %ecx'
+      for number in 33 5; do expect_errno 13 'mov $'$number', %eax; mov $path, %ebx; mov $2, %ecx'; done
+      # openat, faccessat and faccessat2
+      for number in 295 307 439; do
+        expect_errno 13 'mov $'$number', %eax; mov $-100, %ebx; mov $path, %ecx; mov $2, %edx'
+      done
+    done
+  )sh"));
+}
+
+TEST_F(MountExportTest, KnownIssueSquashedRootCannotOpenAPrivateFifoWithOpenat2) {
+  ASSERT_TRUE(mount_export(""));
+  ASSERT_TRUE(run_script("mkfifo -m 600 a/show/fifo"));
+  const open_how options{.flags = O_RDWR | O_CLOEXEC};
+  const FileDescriptor fifo(static_cast<int>(
+      syscall(SYS_openat2, AT_FDCWD, get_path("show/fifo").c_str(), &options, sizeof(options))));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(fifo.is_open()), "is_open");
+}
+
+TEST_F(MountExportTest, OpenDirectoryOfRootStaysReadableAfterAChmod) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_TRUE(run_script(R"sh(
+    perl -e 'opendir(D, "show") && chmod(0700, "a/show") or die; defined(readdir(D)) or die $!'
+  )sh"));
+}
+
+TEST_F(MountExportTest, OpenDirectoryStaysReadableWithoutAnyPermission) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_TRUE(run_script(R"sh(
+    install -d -o 4001 -m 755 a/show/shot; touch a/show/shot/frame
+    perl -e 'opendir(D, "show/shot") && chmod(0, "a/show/shot") or die $!;
+      for (1, 2) { grep($_ eq "frame", readdir(D)) or die "readdir: $!"; rewinddir(D) }
+      opendir(E, "show/shot") || stat("show/shot/frame") and die "the mode was ignored"'
+  )sh"));
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test

@@ -1,0 +1,206 @@
+// Each last check is expected to fail; docs/guarantees.md describes the causes.
+#include <gtest/gtest-spi.h>
+#include <sys/file.h>
+#include <sys/mount.h>
+
+#include "cluster/support/guest_mount_fixture.h"
+#include "cluster/support/mount_open_files_fixture.h"
+#include "cluster/support/starved_reader.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+using MountKnownIssueTest = MountSemanticsTest;
+
+TEST_F(MountKnownIssueTest, NewOwnerChangesTheModeThroughADescriptor) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_script(R"sh(
+    perl -e 'open(F, ">a/frame") && chown(9, 0, "b/frame") or die; $> = 9; chmod(0600, \*F) or die $!'
+  )sh")),
+                          "Operation not permitted");
+}
+
+TEST_F(MountKnownIssueTest, RemotelyRemovedFileIsOpenedThroughAPathDescriptor) {
+  ASSERT_TRUE(run_script("touch a/frame"));
+  const FileDescriptor file = open_file("a/frame", O_PATH);
+  const std::string path = fmt::format("/proc/{}/fd/{}", getpid(), file.get_value());
+  ASSERT_TRUE(run_script("rm b/frame; while getfattr -d " + path + "; do sleep 0.2; done"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_script("cat " + path)), "Stale file handle");
+}
+
+TEST_F(MountKnownIssueTest, LockOfASeparateFileRefreshesAnOpenFile) {
+  ASSERT_TRUE(run_script("printf old >b/data"));
+  const FileDescriptor file = open_file("a/data");
+  ASSERT_EQ(read_file_text(file), "old");
+  ASSERT_TRUE(run_script("flock b/lock sh -c 'printf new 1<>b/data'"));
+  const FileDescriptor lock_file = open_file("a/lock");
+  ASSERT_EQ(flock(lock_file.get_value(), LOCK_EX), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_file_text(file), "new"), "\"old\"");
+}
+
+TEST_F(MountKnownIssueTest, UnlockOfASeparateFileCommitsMappedStores) {
+  const FileDescriptor remote_file = open_file("b/data", O_RDWR | O_CREAT | O_DIRECT);
+  ASSERT_TRUE(write_file_text(remote_file, "old"));
+  const FileDescriptor file = open_file("a/data");
+  const SharedMapping mapping(file, 3);
+  const FileDescriptor lock_file = open_file("a/lock");
+  ASSERT_EQ(flock(lock_file.get_value(), LOCK_EX), 0);
+  mapping.store_text(0, "new");
+  ASSERT_EQ(flock(lock_file.get_value(), LOCK_UN), 0);
+  const std::string content = read_file_text(remote_file);
+  if (content == "new") GTEST_SKIP() << "the page was written back, as by another process's sync";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "new"), "\"old\"");
+}
+
+TEST_F(MountKnownIssueTest, MountFollowsADirectoryWhoseOldNameIsReusedAtOnce) {
+  ASSERT_TRUE(run_script("mkdir -p b/{shot/cache,other}; mount -t tmpfs tmpfs a/shot/cache"));
+  ASSERT_EQ(renameat2(AT_FDCWD, get_path("b/shot").c_str(), AT_FDCWD, get_path("b/other").c_str(),
+                      RENAME_EXCHANGE),
+            0);
+  ASSERT_EQ(access(get_path("a/shot").c_str(), F_OK), 0);
+  const int error_number = get_error_number(umount(get_path("a/other/cache").c_str()));
+  if (error_number == 0) GTEST_SKIP() << "the mount has followed the move before the lookup";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0), "error_number");
+}
+
+// Linux 6.1 does not wait for the reply to the write-back of an exiting process.
+TEST_F(GuestMountTest, KilledProcessExitsOnlyAfterItsMappedStoresAreCommitted) {
+  const Outcome outcome = run_in_guest(R"sh(
+    echo old >a/frame
+    exec 3< <(exec perl -e '($read_call, $mmap_call, $read_write, $shared) = (0, 9, 3, 1); $| = 1;
+      open(F, "+<a/frame") && open(ZERO, "</dev/zero") or die $!;
+      $address = syscall($mmap_call, 0, 3, $read_write, $shared, fileno(F), 0);
+      close(F) && syscall($read_call, fileno(ZERO), $address, 3) == 3 or die $!;
+      print "\n"; sleep')
+    read -r _ <&3
+    ip route add blackhole 10.0.2.2
+    trap 'ip route flush type blackhole' EXIT
+    kill -KILL $!
+    timeout 30 tail --pid=$! -s 0.1 -f /dev/null || exit 0
+    echo "the job has exited"; exit 1
+  )sh");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "the job has exited");
+}
+
+// These tests depend on timing, and are skipped if they miss their bug.
+class MountKnownRaceTest : public MountOpenFilesTest {
+ protected:
+  // The new daemon of `a` cannot inspect callers that have CAP_SYS_PTRACE.
+  [[nodiscard]] Outcome remount_without_inspection() const {
+    return run_script(
+        "umount a; setpriv --bounding-set -sys_ptrace reelfs mount --config cluster/client.toml a");
+  }
+
+  static void expect_failure_or_skip(const Outcome& outcome, const std::string& text) {
+    if (outcome) GTEST_SKIP() << "the race did not occur";
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), text);
+  }
+
+  // Starts a job that caches c/frame, pauses the node and runs the Perl code `call` with the handle
+  // F. Then it runs `script`, with the variables job_pid, node_pid and daemon_pid.
+  [[nodiscard]] Outcome run_beside_blocked_job(const std::string& call,
+                                               const std::string& script) const {
+    return run_script(fmt::format("export node_pid={} call='{}'", get_node(0).pid, call) + R"sh(
+      source functions
+      head -c 4M /dev/urandom >b/frame
+      start_daemon c
+      trap 'kill -CONT $node_pid; umount -l c' EXIT
+      ulimit -c 0
+      exec 3< <(exec perl -Mthreads -e '$SIG{QUIT} = "DEFAULT"; $| = 1;
+        threads->create(sub { sleep })->detach();
+        chdir("c") && open(F, "<frame") or die $!;
+        stat("frame"), select(undef, undef, undef, 0.05) for 1..40;
+        kill("STOP", $ENV{node_pid}); print "\n"; eval $ENV{call}')
+      job_pid=$!
+      read -r _ <&3
+      sleep 0.2
+    )sh" + script);
+  }
+};
+
+// The leader of the root's shard reads the request while it has no majority.
+TEST_F(MountKnownIssueTest, NoStartedChangeAppliesAfterTheDaemonHasDied) {
+  ASSERT_TRUE(run_script(R"sh(
+    touch b/frame; mkdir c
+    leader=$(reelfs status --config cluster/client.toml --json | jq '.shards[0].leader // 0' || true)
+    follower_pids=$(jq "del(.nodes[$leader]).nodes[].pid" cluster/cluster.json)
+    reelfs mount --config cluster/client.toml --foreground \
+      --server "$(jq -r ".nodes[$leader].address" cluster/cluster.json)" c &>c.log &
+    daemon_pid=$!
+    trap 'kill -CONT $follower_pids; umount -lc c' EXIT
+    until mountpoint -q c; do kill -0 $daemon_pid; sleep 0.05; done
+    exec 3< <(exec perl -e '$| = 1; open(F, ">>c/frame") or die $!; kill("STOP", @ARGV);
+      print "\n"; syswrite(F, "obsolete\n")' $follower_pids)
+    read -r _ <&3
+    sleep 0.1
+    kill -KILL $daemon_pid
+    wait $! $daemon_pid || true
+    kill -CONT $follower_pids
+    echo successor >>b/frame
+  )sh"));
+  const std::string content = read_file_text(open_file("b/frame"));
+  if (content == "successor\n") GTEST_SKIP() << "the append was not committed";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "successor\n"), "obsolete");
+}
+
+using MountBlockedJobTest = MountKnownRaceTest;
+
+TEST_F(MountBlockedJobTest, NoUnreadChangeAppliesAfterTheDaemonHasDied) {
+  // Another node would serve a resend at once.
+  ASSERT_TRUE(run_script(fmt::format(
+      R"(sed -i '/^addresses/c addresses = ["{}"]\ndiscover_nodes = false' cluster/client.toml)",
+      get_node(0).address)));
+  EXPECT_TRUE(run_beside_blocked_job(R"(unlink("frame"))", R"sh(
+    kill -KILL $daemon_pid
+    wait $job_pid $daemon_pid || true
+    kill -CONT $node_pid
+    touch a/other
+    sleep 2
+    stat b/frame
+  )sh"));
+}
+
+TEST_F(MountBlockedJobTest, CoreSignalEndsABufferedReadOfAProcessWithThreads) {
+  // Each job must exit while the node is paused. Other load can delay a job, so the limit of 3 s
+  // applies to the minimum of up to five.
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    ASSERT_TRUE(run_beside_blocked_job("sysread(F, $data, 1); sleep", R"sh(
+      kill -QUIT $job_pid
+      if timeout 3 tail --pid=$job_pid -s 0.1 -f /dev/null; then touch exited-in-time; fi
+      timeout 57 tail --pid=$job_pid -s 0.1 -f /dev/null
+    )sh"));
+    if (std::filesystem::exists(get_path("exited-in-time"))) return;
+  }
+  FAIL() << "no job exited within 3 s of SIGQUIT";
+}
+
+TEST_F(MountKnownRaceTest, AppendDoesNotWaitForAnUninspectableReader) {
+  ASSERT_TRUE(remount_without_inspection());
+  const bool has_waited = do_appends_wait_for_reader(get_path("a/log"), /*attempt_count=*/1);
+  expect_failure_or_skip(Outcome(!has_waited) << "the append has waited", "the append has waited");
+}
+
+TEST_F(MountKnownRaceTest, UninspectableRenameSeesItsCurrentAncestors) {
+  ASSERT_TRUE(remount_without_inspection());
+  expect_failure_or_skip(run_script(R"sh(
+    mkdir -p a/shot/take
+    perl -e 'chdir("a/shot/take") && rename("$ENV{PWD}/b/shot/take", "$ENV{PWD}/b/take") or die $!;
+      rename("$ENV{PWD}/a/shot", "shot") or die "rename: $!"'
+  )sh"),
+                         "rename: Invalid argument");
+}
+
+TEST_F(MountKnownRaceTest, UninspectableCreateSucceedsBesideAChangingSymbolicLink) {
+  ASSERT_TRUE(remount_without_inspection());
+  ASSERT_TRUE(mount_through_node(0, "c"));
+  expect_failure_or_skip(run_script(R"sh(
+    trap 'touch stop; wait' EXIT
+    for mount in b c; do
+      perl -e '$_ = shift; unlink, symlink("target", $_) until -e "stop"' $mount/latest &
+    done
+    perl -e 'open(F, ">a/latest") or die "open: $!" until time > $^T + 4'
+  )sh"),
+                         "open: Stale file handle");
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test

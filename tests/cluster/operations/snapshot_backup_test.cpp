@@ -1,0 +1,103 @@
+// The incremental backup of docs/snapshots.md.
+#include "cluster/support/cluster_fixture.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+using SnapshotBackupTest = ClusterFixture;
+
+TEST_F(SnapshotBackupTest, DiffBringsACopyUpToDate) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(mount_through_node(0, "studio"));
+  EXPECT_TRUE(run_script(R"sh(
+    config=(--config "$PWD"/cluster/client.toml)
+    mkdir -p studio/{wip/shot/frames,final,scratch/cache,library,untouched}
+    for name in wip/shot/frames/1 scratch/{a,cache/b} '#notes' untouched/c; do echo old >"studio/$name"; done
+    head -c 2MiB /dev/urandom >studio/plate
+    mv studio/scratch/a studio/library
+    reelfs snapshot create "${config[@]}" --name monday
+    rsync -a studio/.snapshot/monday/ backup
+
+    mv studio/wip/shot studio/final
+    rm -r studio/scratch/cache
+    for name in scratch/cache library/a '#notes' plate $'two\nlines'; do echo newer >"studio/$name"; done
+    reelfs snapshot create "${config[@]}" --name tuesday
+    diff=(reelfs snapshot diff "${config[@]}" --from monday --to tuesday --null)
+    "${diff[@]}" --removed | (cd backup && xargs -0 rm -rf)
+    "${diff[@]}" | rsync -aX --ignore-times --from0 --files-from=- studio/.snapshot/tuesday backup
+    diff -r studio/.snapshot/tuesday backup
+    if "${diff[@]}" | grep -z untouched; then exit 1; fi
+    reelfs snapshot list "${config[@]}" | grep -E 'holds +2(.0+)? MiB  monday'
+  )sh"));
+}
+
+TEST_F(SnapshotBackupTest, MinorityDoesNotListAnOldMap) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(kill_nodes({0}));
+  ASSERT_TRUE(run_script("reelfs snapshot create --config cluster/client.toml --name monday"));
+  ASSERT_TRUE(kill_nodes({1, 2}));
+  ASSERT_TRUE(start_node(0));
+  EXPECT_TRUE(run_script(R"sh(
+    for subject in snapshot export; do
+      (reelfs $subject list --config cluster/client.toml >$subject.output || touch $subject.failed) &
+    done
+    wait
+    test -e snapshot.failed -a -e export.failed -a ! -s snapshot.output -a ! -s export.output
+  )sh"));
+}
+
+TEST_F(SnapshotBackupTest, RestoreIncludesRealEntriesWithTheReservedName) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(mount_through_node(0, "studio"));
+  EXPECT_TRUE(run_script(R"sh(
+    set -e
+    mkdir -p studio/shot/{.snapshot,frames}
+    echo old | tee studio/shot/{.snapshot/notes,frames/.snapshot}
+    reelfs snapshot create --config cluster/client.toml --name monday
+    rm -r studio/shot
+    cp -a studio/.snapshot/monday/shot studio
+    cmp studio/shot/{.snapshot/notes,frames/.snapshot}
+    mkdir -p studio/.snapshot studio/new
+    test -d studio/.snapshot/monday -a -d studio/new/.snapshot
+  )sh"));
+}
+
+TEST_F(SnapshotBackupTest, CopyHasTheHardLinksHolesAndAttributes) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(mount_through_node(0, "studio"));
+  EXPECT_TRUE(run_script(R"sh(
+    set -eo pipefail
+    config=(--config "$PWD"/cluster/client.toml)
+    describe_tree() { (cd "$1" && find . -printf '%p %M %T@\n' ! -type d -printf '%p %n %s\n' | sort); }
+    update_backup() {
+      reelfs snapshot create "${config[@]}" --name "$2"
+      diff=(reelfs snapshot diff "${config[@]}" --from "$1" --to "$2" --null)
+      "${diff[@]}" --removed | (cd backup && xargs -0 rm -rf)
+      "${diff[@]}" | rsync -aHSX --modify-window=-1 --ignore-times --from0 --files-from=- "studio/.snapshot/$2" backup
+      diff <(describe_tree "studio/.snapshot/$2") <(describe_tree backup)
+    }
+    mkdir -p studio/{wip/shot,final,library}
+    echo texture >studio/library/texture
+    echo notes >studio/library/notes
+    mkfifo studio/library/pipe
+    ln studio/library/{texture,pipe} studio/wip/shot
+    ln studio/library/notes studio
+    truncate --size 64M studio/wip/sparse
+    reelfs snapshot create "${config[@]}" --name initial
+    rsync -aHSX --modify-window=-1 studio/.snapshot/initial/ backup
+
+    mv studio/wip/shot studio/final
+    echo end >>studio/wip/sparse
+    update_backup initial moved
+    test "$(stat --format %b backup/wip/sparse)" -lt 2048
+    chmod 751 studio
+    update_backup moved restricted
+    rm studio/library/pipe
+    mkfifo studio/library/pipe
+    update_backup restricted replaced
+    if reelfs snapshot diff "${config[@]}" --from initial --to moved >/dev/full; then exit 1; fi
+  )sh"));
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
