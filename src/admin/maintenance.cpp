@@ -45,8 +45,8 @@ bool needs_node_for_majority(const ClusterStatus& status, const ShardHealth& sha
   });
 }
 
-size_t count_endangered_groups(const ClusterStatus& status,
-                               const std::function<bool(StorageTarget)>& is_stopped) {
+size_t count_under_replicated_groups(const ClusterStatus& status,
+                                     const std::function<bool(StorageTarget)>& is_stopped) {
   return std::ranges::count_if(status.chunk_groups, [&](const ChunkGroupHealth& health) {
     const ChunkGroupInfo& group = status.map->chunk_groups[health.group.value];
     const size_t remaining_count =
@@ -195,7 +195,7 @@ Task<Status> advance_merge(ClusterConnection& connection, NodeId target) {
         "data_disks of node {} has no data directory of a node; see 'reelfs disk list'", target);
   }
   // The chunks of a node are unavailable while its index is copied.
-  const size_t endangered_count = count_endangered_groups(status, [&](StorageTarget member) {
+  const size_t endangered_count = count_under_replicated_groups(status, [&](StorageTarget member) {
     return member.node != target &&
            std::ranges::count(answer->data_disks, member.node,
                               &controller::DataDiskStatus::former_node) > 0;
@@ -238,8 +238,8 @@ Status check_safe_to_stop(const ClusterStatus& status, NodeId node) {
   const auto shard_count = std::ranges::count_if(status.shards, [&](const ShardHealth& shard) {
     return needs_node_for_majority(status, shard, node);
   });
-  const size_t group_count =
-      count_endangered_groups(status, [&](StorageTarget member) { return member.node == node; });
+  const size_t group_count = count_under_replicated_groups(
+      status, [&](StorageTarget member) { return member.node == node; });
   if (shard_count == 0 && group_count == 0) return {};
   return make_error(
       ErrorCode::kUnavailable,
@@ -261,7 +261,7 @@ Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk) {
     }
   }
   const size_t group_count =
-      count_endangered_groups(status, [&](StorageTarget member) { return member == disk; });
+      count_under_replicated_groups(status, [&](StorageTarget member) { return member == disk; });
   if (group_count == 0) return {};
   return make_error(ErrorCode::kUnavailable,
                     "without disk {} of node {}, {} chunk groups would lack a majority of current "

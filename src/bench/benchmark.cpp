@@ -238,15 +238,15 @@ Task<Result<RunResult>> run_benchmark(Options options, Environment environment) 
       options.process_count > 1 ? environment.make_process_group() : nullptr;
   const size_t loop_count = environment.loops.size();
   CO_ASSIGN_OR_RETURN(
-      const auto greetings,
+      const auto join_messages,
       co_await exchange_values(group.get(), std::pair(get_loop().generate_random(), loop_count)));
-  for (const auto& [proposed_run_id, other_loop_count] : greetings) {
+  for (const auto& [proposed_run_id, other_loop_count] : join_messages) {
     if (other_loop_count == loop_count) continue;
     co_return make_error(ErrorCode::kInvalidArgument,
                          "processes have {} and {} event loops; pass the same --loops to all",
                          loop_count, other_loop_count);
   }
-  const uint64_t run_id = greetings.front().first;
+  const uint64_t run_id = join_messages.front().first;
   const ContentPattern pattern;
   Dataset dataset(workload->shape, options.seed, run_id);
   Coordinator coordinator(

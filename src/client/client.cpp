@@ -21,7 +21,7 @@ constexpr Duration kMinimumRefreshInterval = 1s;
 
 Client::Client(Network& network, ClientOptions options)
     : options_(std::move(options)),
-      nodes_(network, options_, *proofs_),
+      nodes_(network, options_, *capabilities_),
       router_(nodes_, options_.direct_routing_rate,
               [this](InodeId directory) {
                 return call(own_route_, GetDirectoryLayoutRequest{directory}, kLayoutTimeout);

@@ -34,7 +34,7 @@ class Client {
   Task<Result<typename Request::Response>> call_node(const std::string& address, Request request,
                                                      Duration timeout) {
     const CallTraits traits = get_call_traits(request);
-    proofs_->attach_proofs(request);
+    capabilities_->attach_capabilities(request);
     return nodes_.get_channel(address, own_route_, traits).call(std::move(request), timeout);
   }
 
@@ -55,7 +55,7 @@ class Client {
   [[nodiscard]] NodePool& get_nodes() { return nodes_; }
   void set_upload_size(uint32_t upload_size) { features_.upload_size = upload_size; }
   [[nodiscard]] RequestRouter& get_router() { return router_; }
-  [[nodiscard]] ProofTable& get_proofs() { return *proofs_; }
+  [[nodiscard]] CapabilityTable& get_capabilities() { return *capabilities_; }
   [[nodiscard]] MemoryBudget& get_write_budget() { return write_budget_; }
   [[nodiscard]] ReadCachePool& get_read_caches() { return read_caches_; }
 
@@ -80,8 +80,8 @@ class Client {
   Task<> refresh_node_directory();
 
   ClientOptions options_;
-  std::shared_ptr<ProofTable> proofs_ =
-      options_.proofs ? options_.proofs : std::make_shared<ProofTable>();
+  std::shared_ptr<CapabilityTable> capabilities_ =
+      options_.capabilities ? options_.capabilities : std::make_shared<CapabilityTable>();
   NodePool nodes_;
   RequestRouter router_;
   FailoverState failover_;
@@ -105,16 +105,16 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
     }
     return attempt_call(channel, request, final_reply);
   };
-  proofs_->attach_proofs(request);
+  capabilities_->attach_capabilities(request);
   if constexpr (ResponseWithAttributes<typename Request::Response>) {
-    request.proofs.accepts_wide_times = features_.has_wide_times;
+    request.capabilities.accepts_wide_times = features_.has_wide_times;
   }
   router_.count_request();
   CallTraits traits = get_call_traits(request);
   if (!traits.is_bulk) traits.shard = router_.locate_request(request);
   CO_RETURN_IF_ERROR(co_await run_attempts(route, traits, timeout, attempt));
   if (*final_reply) {
-    proofs_->record_proofs(**final_reply);
+    capabilities_->record_capabilities(**final_reply);
     if constexpr (std::is_same_v<Request, CreateRequest>)
       router_.check_prediction(request, **final_reply);
     if constexpr (std::is_same_v<Request, WriteRequest>) router_.record_write(request.inode);

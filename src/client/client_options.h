@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "client/session/proof_table.h"
+#include "client/session/capability_table.h"
 
 namespace reelfs::client {
 
@@ -32,7 +32,7 @@ struct ClientOptions {
   // Names, attributes and small files that are cached under leases. 0 disables the cache.
   size_t metadata_cache_bytes = size_t{256} << 20;
   // Clients of one thread and one export that pass inode numbers to each other share a table.
-  std::shared_ptr<ProofTable> proofs;
+  std::shared_ptr<CapabilityTable> capabilities;
 };
 
 }  // namespace reelfs::client

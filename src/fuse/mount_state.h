@@ -88,7 +88,7 @@ struct MountState {
         end_reader_pool(process, "end-readers", 1),
         name_service(process.create_worker_pool("groups", 1), nfs::look_up_system_groups),
         inspection_pool(process.create_worker_pool("inspect", kInspectionThreadCount)) {
-    client.get_proofs().enable_eviction([this] { return nodes.list_inodes(); });
+    client.get_capabilities().enable_eviction([this] { return nodes.list_inodes(); });
   }
 
   const MountOptions options;

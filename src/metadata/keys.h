@@ -23,7 +23,7 @@ enum class Table : uint8_t {
   kAdoptionCounter = 10,     // none: AdoptionNumber
   kActivePartition = 11,     // directory: rpc::Empty
   kOrphan = 12,              // inode: rpc::Empty
-  kLeasedDirectory = 13,     // directory, and 1 for LeaseScope::kPath: MarkRow
+  kLeasedDirectory = 13,     // directory, and 1 for LeaseScope::kPath: LeasedDirectoryRow
   kLeaseBroker = 14,         // incarnation: BrokerId
   kBrokerRegistration = 15,  // node, lane: RegistrationRow
   kRecoveryEpoch = 16,       // none: uint64_t

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "protocol/proofs.h"
+#include "protocol/capabilities.h"
 #include "runtime/task.h"
 
 namespace reelfs {

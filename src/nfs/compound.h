@@ -49,7 +49,7 @@ struct SelectedFile {
 
 // One operation sends up to four mutations. Each has a request slot of its own, because a shard
 // keeps only the last reply of a slot, and a resend needs all of them.
-enum class Step : uint8_t { kPrepare, kExecute, kSettle, kFinish };
+enum class OperationPhase : uint8_t { kPrepare, kExecute, kSettle, kFinish };
 
 // The state of one execution of a COMPOUND, on which its operations work.
 class Compound {
@@ -73,7 +73,7 @@ class Compound {
     return record_.get_slice(part.data() - record_.data(), part.size());
   }
 
-  // Executes SEQUENCE. The methods down to pin_result require that it has succeeded.
+  // Executes SEQUENCE. The methods down to record_first_result require that it has succeeded.
   Task<Status> enter_session(SequenceOperation operation);
   [[nodiscard]] CachedSession& get_session() const { return *claim_->session; }
   [[nodiscard]] SessionId get_client() const { return get_session().get_record().id.client; }
@@ -85,9 +85,9 @@ class Compound {
   }
   // The bytes that the reply may still grow by.
   [[nodiscard]] size_t get_remaining_reply_size() const;
-  // Is the same in every execution of the compound. Several mutations of one step have rising
+  // Is the same in every execution of the compound. Several mutations of one phase have rising
   // values of `index`, and only the last one's reply is kept. Discards cached attributes.
-  RequestId make_request_id(Step step, uint32_t index = 0);
+  RequestId make_request_id(OperationPhase phase, uint32_t index = 0);
   template <typename Request>
   Task<Result<typename Request::Response>> call_home(Request request) {
     return call_shard(services_.router, get_home_shard(get_client()), std::move(request));
@@ -101,10 +101,11 @@ class Compound {
   [[nodiscard]] bool follows_content_change() const;
   // Returns the `result` of the first execution of the compound that came this far.
   template <typename T>
-  Task<Result<T>> pin_result(Result<T> result, Step step = Step::kPrepare) {
+  Task<Result<T>> record_first_result(Result<T> result,
+                                      OperationPhase phase = OperationPhase::kPrepare) {
     if (metadata::has_transient_error(result)) co_return result;
     co_return metadata::decode_reply<T>(co_await call_home(
-        home::PinResultRequest{make_request_id(step), metadata::encode_reply(result)}));
+        home::PinResultRequest{make_request_id(phase), metadata::encode_reply(result)}));
   }
 
   // Makes the running operation fail with `status`, if that is an error. The operation goes on to
@@ -175,7 +176,7 @@ class Compound {
   Task<Status> admit_mutation(RequestId id, metadata::MutationTarget target);
   [[nodiscard]] bool is_destructive() const;
   [[nodiscard]] bool needs_announcement() const;
-  Task<Status> announce_mutation(RequestId id, metadata::MutationTarget target);
+  Task<Status> log_pending_mutation(RequestId id, metadata::MutationTarget target);
 
   // Fails, or defers a refusal, if access_refusal_ applies to the operation at index_.
   Status admit_operation(Opcode opcode);
@@ -185,7 +186,7 @@ class Compound {
   Task<Status> execute_next_operation();
   Task<Status> resolve_groups();
   void start_following_close();
-  [[nodiscard]] RequestId compute_request_id(uint32_t operation_index, Step step,
+  [[nodiscard]] RequestId compute_request_id(uint32_t operation_index, OperationPhase phase,
                                              uint32_t index) const;
   Status check_position(Opcode opcode) const;
   Status check_reply_size(size_t added_size = 0) const;

@@ -7,10 +7,10 @@
 namespace reelfs::nfs {
 namespace {
 
-constexpr uint32_t kStepCount = static_cast<uint32_t>(Step::kFinish) + 1;
+constexpr uint32_t kPhaseCount = static_cast<uint32_t>(OperationPhase::kFinish) + 1;
 constexpr size_t kTypicalReplySize = 512;
 static_assert(home::kSlotBankCount * kMaximumSessionSlotCount * kMaximumOperationCount *
-                  kStepCount <=
+                  kPhaseCount <=
               gateway::kRequestSlotLimit);
 
 // The outcome of these decides whether, and on which file, the later operations run.
@@ -183,7 +183,7 @@ void Compound::start_following_close() {
     return;
   }
   if (const Result<NfsStateId> state = resolve_file_state(close->state)) {
-    const RequestId id = compute_request_id(index_ + 1, Step::kExecute, 0);
+    const RequestId id = compute_request_id(index_ + 1, OperationPhase::kExecute, 0);
     tasks_.spawn_task(
         complete_future(call_home(home::CloseOpenRequest{id, *state}), started_close_.emplace()));
   }
@@ -191,7 +191,7 @@ void Compound::start_following_close() {
 
 Task<Result<home::CloseOpenResponse>> Compound::log_close(const NfsStateId& state) {
   if (started_close_) return std::exchange(started_close_, {}).value().take_value();
-  return call_home(home::CloseOpenRequest{make_request_id(Step::kExecute), state});
+  return call_home(home::CloseOpenRequest{make_request_id(OperationPhase::kExecute), state});
 }
 
 bool Compound::has_later_operation(Opcode opcode) const {
@@ -234,7 +234,7 @@ size_t Compound::get_remaining_reply_size() const {
 
 Task<Status> Compound::pin_resolution(Status status) {
   const Result<FileHandle> resolved = status.map([this] { return current_file->handle; });
-  CO_ASSIGN_OR_RETURN(const FileHandle pinned, co_await pin_result(resolved));
+  CO_ASSIGN_OR_RETURN(const FileHandle pinned, co_await record_first_result(resolved));
   if (!resolved || *resolved != pinned) {
     record_coverage("nfs.resolution_pinned");
     co_return co_await select_file(pinned);
@@ -255,21 +255,22 @@ Task<Status> Compound::enter_session(SequenceOperation operation) {
   co_return Status();
 }
 
-RequestId Compound::make_request_id(Step step, uint32_t index) {
+RequestId Compound::make_request_id(OperationPhase phase, uint32_t index) {
   for (std::optional<SelectedFile>* file : {&current_file, &saved_file}) {
     if (*file) (*file)->attributes.reset();
   }
-  return compute_request_id(index_, step, index);
+  return compute_request_id(index_, phase, index);
 }
 
-RequestId Compound::compute_request_id(uint32_t operation_index, Step step, uint32_t index) const {
+RequestId Compound::compute_request_id(uint32_t operation_index, OperationPhase phase,
+                                       uint32_t index) const {
   const home::SessionRecord& session = get_session().get_record();
   const uint32_t client_slot = (session.slot_bank * kMaximumSessionSlotCount) + claim_->slot_index;
   if (is_bug_planted("nfs.new_identity_on_resend") && may_be_resend()) ++index;
   const uint32_t operation_slot = (client_slot * kMaximumOperationCount) + operation_index;
   const uint64_t generation = uint64_t{session.id.generation} << (64 - home::kGenerationBits);
   return {.session = session.id.client,
-          .slot = SlotIndex((operation_slot * kStepCount) + static_cast<uint32_t>(step)),
+          .slot = SlotIndex((operation_slot * kPhaseCount) + static_cast<uint32_t>(phase)),
           .sequence = SequenceNumber(generation |
                                      (claim_->slot->sequence << home::kLockStateIndexBits) | index),
           .digest = get_map().feature_version >= kFeatureVersion3 ? digest_ : RequestDigest()};

@@ -31,7 +31,7 @@ Status Compound::admit_operation(Opcode opcode) {
 Task<Status> Compound::admit_mutation(RequestId id, metadata::MutationTarget target) {
   Status admission = take_refusal();
   const bool awaits_name_service = has_nfs_status(admission, NfsStatus::kDelay);
-  if (admission && needs_announcement()) admission = co_await announce_mutation(id, target);
+  if (admission && needs_announcement()) admission = co_await log_pending_mutation(id, target);
   if (!is_final_refusal(admission) || current_file->handle.is_pseudo_directory())
     co_return admission;
   CO_RETURN_IF_ERROR(co_await retry_transient_errors([&] {
@@ -58,7 +58,7 @@ bool Compound::needs_announcement() const {
          get_map().feature_version >= kFeatureVersion3;
 }
 
-Task<Status> Compound::announce_mutation(RequestId id, metadata::MutationTarget target) {
+Task<Status> Compound::log_pending_mutation(RequestId id, metadata::MutationTarget target) {
   const Duration timeout = services_.node.raised_timeouts.get_timeout(
       digest_, get_opcode(call_.operations[index_]) == Opcode::kRename);
   // The announcement and its fence would add to an overload.

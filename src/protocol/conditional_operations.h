@@ -15,7 +15,7 @@ struct RemoveExpectedDirectoryRequest {
   Credentials credentials;
   EntryName entry;
   InodeId expected_directory;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 // A RenameRequest with RenameMode::kReplace.
@@ -29,7 +29,7 @@ struct ReplaceExpectedDirectoryRequest {
   EntryName entry;
   EntryName source;
   InodeId expected_directory;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 }  // namespace reelfs

@@ -32,7 +32,7 @@ struct OpenRequest {
   InodeId inode;
   uint8_t access_mask = 0;
   bool is_already_held = false;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 
   [[nodiscard]] static size_t estimate_response_size() { return kMaximumInlineResponseSize; }
 };
@@ -65,7 +65,7 @@ struct LocateDataRequest {
   std::optional<OpenToken> token;
   // Selects the aligned kWindowSize bytes that contain it.
   uint64_t offset = 0;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 
   [[nodiscard]] static size_t estimate_response_size() { return kMaximumInlineResponseSize; }
 };
@@ -88,7 +88,7 @@ struct ReadRequest {
   uint64_t offset = 0;
   // At most kMaximumTransferSize.
   uint32_t length = 0;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
   // If set, the node returns the content that the range had when it was located, without a request
   // to the shard. If that content cannot be read, it returns the current one.
   std::string ticket;
@@ -127,7 +127,7 @@ struct UploadRequest {
   std::vector<FileRange> ranges;
   // The concatenated content of `ranges`.
   Bytes data;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 struct WriteResponse {
@@ -152,7 +152,7 @@ struct WriteRequest {
   std::optional<uint64_t> offset;
   // At most kMaximumTransferSize bytes.
   Bytes data;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
   // Instead of `offset` and `data`: uploads of this session and inode, which are applied in order.
   // kOutOfRange means that one has expired or lies within data that the shard stores itself, so
   // the data must be sent in `data`.
@@ -174,7 +174,7 @@ struct AllocateRequest {
   bool keeps_size = false;
   // Makes the range a hole.
   bool zeroes_range = false;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 // SEEK_DATA and SEEK_HOLE. Returns the offset, or kBeyondEndOfFile.
@@ -185,7 +185,7 @@ struct SeekRequest {
   InodeId inode;
   uint64_t offset = 0;
   bool seeks_hole = false;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 }  // namespace reelfs

@@ -7,19 +7,20 @@
 
 namespace reelfs {
 
-// Returns the parent of the directory `inode`, with its proof. Fails with kStaleInode if that is
-// outside the export.
+// Returns the parent of the directory `inode`, with its capability. Fails with kStaleInode if that
+// is outside the export.
 struct GetParentRequest {
   static constexpr MethodId kMethod{308};
   using Response = Attributes;
 
   InodeId inode;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 struct OpenDirectoryResponse {
-  // For ReadDirectoryRequest::listing_proof. Proof() unless the sender has the role kClient.
-  Proof listing_proof;
+  // For ReadDirectoryRequest::listing_capability. Capability() unless the sender has the role
+  // kClient.
+  Capability listing_capability;
 };
 
 // Checks the right to list `directory`.
@@ -29,7 +30,7 @@ struct OpenDirectoryRequest {
 
   Credentials credentials;
   InodeId directory;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 struct RootSquashing {

@@ -17,7 +17,7 @@ struct GetAttributesRequest {
   using Response = Attributes;
 
   InodeId inode;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 struct TimeUpdate {
@@ -40,7 +40,7 @@ struct SetAttributesRequest {
   std::optional<uint64_t> size;
   std::optional<TimeUpdate> access_time;
   std::optional<TimeUpdate> modification_time;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 [[nodiscard]] inline bool has_attribute_changes(const SetAttributesRequest& request) {
@@ -55,7 +55,7 @@ struct CheckAccessRequest {
   Credentials credentials;
   InodeId inode;
   uint8_t access_mask = 0;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 struct ReadSymlinkRequest {
@@ -63,7 +63,7 @@ struct ReadSymlinkRequest {
   using Response = std::string;
 
   InodeId inode;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 struct GetExtendedAttributeRequest {
@@ -73,7 +73,7 @@ struct GetExtendedAttributeRequest {
   Credentials credentials;
   InodeId inode;
   std::string name;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 
   [[nodiscard]] static size_t estimate_response_size() { return kMaximumInlineResponseSize; }
 };
@@ -84,7 +84,7 @@ struct ListExtendedAttributesRequest {
 
   Credentials credentials;
   InodeId inode;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 
   [[nodiscard]] static size_t estimate_response_size() { return kMaximumInlineResponseSize; }
 };
@@ -101,7 +101,7 @@ struct SetExtendedAttributeRequest {
   std::string name;
   std::string value;
   ExtendedAttributeMode mode = ExtendedAttributeMode::kSet;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 struct FileSystemUsage {

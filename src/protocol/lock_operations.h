@@ -46,7 +46,7 @@ struct SetLockRequest {
   RequestId id;
   InodeId inode;
   FileLock lock;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 // Returns a lock that conflicts with `lock`. While there is one, the reply is delayed for up to
@@ -58,7 +58,7 @@ struct TestLockRequest {
   InodeId inode;
   FileLock lock;
   Duration wait_timeout{};
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 }  // namespace reelfs

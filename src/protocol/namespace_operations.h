@@ -24,7 +24,7 @@ struct LookupRequest {
 
   Credentials credentials;
   EntryName entry;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 struct CreateResponse {
@@ -54,7 +54,7 @@ struct CreateRequest {
   // Default: the current time.
   std::optional<FileTime> access_time;
   std::optional<FileTime> modification_time;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
   // O_TMPFILE: the regular file has no link until its first LinkRequest, and entry.name only
   // selects a partition. Gives kNotSupported before feature version 2.
   bool is_anonymous = false;
@@ -71,7 +71,7 @@ struct LinkRequest {
   Credentials credentials;
   EntryName entry;
   InodeId inode;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 enum class RemoveKind : uint8_t { kFile, kDirectory, kAny };
@@ -84,7 +84,7 @@ struct RemoveRequest {
   Credentials credentials;
   EntryName entry;
   RemoveKind kind = RemoveKind::kFile;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
@@ -99,7 +99,7 @@ struct RenameRequest {
   EntryName entry;
   EntryName source;
   RenameMode mode = RenameMode::kReplace;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 struct DirectoryEntry {
@@ -130,10 +130,10 @@ struct ReadDirectoryRequest {
   DirectoryCookie cookie;
   uint32_t entry_limit = kMaximumEntryCount;
   bool with_attributes = false;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
   // From an OpenDirectoryRequest. If it is valid, the directory's permissions are not checked, and
   // no attributes are returned.
-  Proof listing_proof;
+  Capability listing_capability;
   // Each name that a rename has replaced is returned with its previous target, and no entry has
   // attributes. A node of release 0.3.0 refuses this.
   bool returns_replaced_targets = false;
@@ -150,7 +150,7 @@ struct GetDirectoryLayoutRequest {
   using Response = DirectoryLayout;
 
   InodeId inode;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 }  // namespace reelfs

@@ -16,7 +16,7 @@ using ReportRound = StrongId<struct ReportRoundTag, uint64_t>;
 struct CreateSessionResponse {
   SessionId session;
   Duration keep_alive_interval{};
-  Proof proof;
+  Capability capability;
   // The server replaces the ids of root, so a client that checks permissions must do the same.
   bool squashes_root = false;
 };
@@ -47,7 +47,7 @@ struct KeepAliveRequest {
   // ReportRound() asserts nothing.
   ReportRound round;
   std::vector<InodeId> held_inodes;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
   // The directories of the creates that have no reply yet. The session also holds every inode that
   // was created in one of them.
   std::vector<InodeId> held_directories;
@@ -59,7 +59,7 @@ struct CloseSessionRequest {
   using Response = rpc::Empty;
 
   SessionId session;
-  RequestProofs proofs;
+  RequestCapabilities capabilities;
 };
 
 struct NodeDirectory {
@@ -79,7 +79,7 @@ struct ListNodesRequest {
 
 // The fields that a client may set, because every node reads them.
 struct ClusterFeatures {
-  // RequestProofs::accepts_wide_times.
+  // RequestCapabilities::accepts_wide_times.
   bool has_wide_times = false;
   // KeepAliveRequest::held_directories.
   bool has_held_directories = false;

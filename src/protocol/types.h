@@ -42,18 +42,19 @@ constexpr LinkId assign_replacement_flag(LinkId link, bool is_set) {
   return LinkId((link.value & ~uint64_t{1}) | (is_set ? 1 : 0));
 }
 
-// A MAC that a gateway gave to a client, and that the client hands back; see protocol/proofs.h.
-using Proof = StrongId<struct ProofTag, uint64_t>;
+// A MAC that a gateway gave to a client, and that the client hands back; see
+// protocol/capabilities.h.
+using Capability = StrongId<struct CapabilityTag, uint64_t>;
 
 // Is in every directory while snapshots exist, unless that has an entry with this name.
 inline constexpr std::string_view kSnapshotDirectoryName = ".snapshot";
 
 inline constexpr UserId kRootUser{0};
 
-// The client library fills these in. Only requests with the role kClient need the proofs.
-struct RequestProofs {
-  Proof session;
-  std::array<Proof, 2> inodes;
+// The client library fills these in. Only requests with the role kClient need the capabilities.
+struct RequestCapabilities {
+  Capability session;
+  std::array<Capability, 2> inodes;
   // Otherwise the response's times are clamped to the range of WallTime. See ClusterFeatures.
   bool accepts_wide_times = false;
 };
@@ -118,10 +119,10 @@ struct Attributes {
   // GetAttributesRequest always returns complete attributes.
   bool has_partial_times = false;
   // Set for a client that is limited to a subdirectory.
-  Proof proof;
+  Capability capability;
 };
 
-// Proof that a session passed the permission check of an open. It stays valid after a chmod.
+// Capability that a session passed the permission check of an open. It stays valid after a chmod.
 struct OpenToken {
   SessionId session;
   uint8_t access_mask = 0;

@@ -182,7 +182,8 @@ Task<> ReplicaSupervisor::supervise_storage() {
   }
 }
 
-// The map only raises the suspicion. The proof is a committed configuration without this replica.
+// The map only raises the suspicion. The capability is a committed configuration without this
+// replica.
 Task<> ReplicaSupervisor::remove_abandoned_replica(raft::GroupStatus status) {
   const ShardInfo* shard = router_.get_map().find_shard(status.shard);
   if (shard != nullptr && shard->is_abandoned) {

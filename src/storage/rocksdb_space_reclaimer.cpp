@@ -63,12 +63,12 @@ StoreStatistics collect_store_statistics(rocksdb::DB& database) {
   return statistics;
 }
 
-bool should_relocate_blobs(const StoreStatistics& statistics, bool is_space_scarce) {
+bool should_relocate_blobs(const StoreStatistics& statistics, bool is_below_space_threshold) {
   if (statistics.live_blob_bytes.size() >
       kSurplusBlobFileLimit + statistics.blob_bytes / kExpectedBlobFileBytes) {
     return true;
   }
-  if (is_space_scarce) {
+  if (is_below_space_threshold) {
     return statistics.garbage_bytes * 100 >
            (statistics.blob_bytes + statistics.table_bytes) * kScarceSpaceGarbagePercent;
   }
@@ -180,15 +180,15 @@ Duration RocksDbSpaceReclaimer::run_step() {
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(database_.GetName(), error);
   if (error) return kReclamationInterval;
-  const bool is_space_scarce =
+  const bool is_below_space_threshold =
       space.available < std::min(kScarceSpaceBytes, space.capacity / kScarceSpaceDiskDivisor);
   const StoreStatistics statistics = collect_store_statistics(database_);
   rocksdb::Status status;
   Duration pause = kReclamationInterval;
-  if (should_relocate_blobs(statistics, is_space_scarce)) {
+  if (should_relocate_blobs(statistics, is_below_space_threshold)) {
     // The copies form the newest files, so successive steps reach every file.
     status = compact_all_tables(select_blob_file_fraction(statistics, space.available / 4));
-  } else if (is_space_scarce && may_tombstones_hide_garbage(statistics)) {
+  } else if (is_below_space_threshold && may_tombstones_hide_garbage(statistics)) {
     const auto start_time = std::chrono::steady_clock::now();
     status = compact_all_tables(0);
     pause += kSearchPauseFactor * (std::chrono::steady_clock::now() - start_time);

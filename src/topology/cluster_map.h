@@ -124,7 +124,7 @@ struct ClusterMap {
   uint64_t recovery_nonce = 0;
   // Rises with each change of `exports`. From feature version 3.
   uint64_t export_change_count = 0;
-  // For the proofs of resent mutations. Oldest first. From feature version 3.
+  // For the capabilities of resent mutations. Oldest first. From feature version 3.
   std::vector<FormerExport> former_exports;
   // The shards that had no surviving replica in the last forced recovery. From feature version 3.
   std::vector<ShardId> lost_shards;

@@ -63,8 +63,8 @@ class FuzzedNode {
     check_node();
     REELFS_CHECK(!script.is_confined || read_outside_state() == outside_state,
                  "a client changed an inode outside its export");
-    REELFS_CHECK(confined_.client.get_proofs().find_inode(private_file_) == Proof(),
-                 "a client got the proof of an inode outside its export");
+    REELFS_CHECK(confined_.client.get_capabilities().find_inode(private_file_) == Capability(),
+                 "a client got the capability of an inode outside its export");
   }
 
   void send_frames(const std::vector<std::string>& frames) {
@@ -142,7 +142,7 @@ class FuzzedNode {
       return caller.client.call_node(cluster_.get_address(NodeId()), std::move(request),
                                      kFuzzCallTimeout);
     }));
-    if (response) caller.client.get_proofs().record_proofs(*response);
+    if (response) caller.client.get_capabilities().record_capabilities(*response);
     return response;
   }
 

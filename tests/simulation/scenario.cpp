@@ -176,12 +176,12 @@ class Scenario {
     const bool is_confined = options_.seed % kConfinedSeedPeriod == 0;
     if (is_confined) export_subdirectory();
     uses_nfs_ &= !is_confined;
-    const auto proofs = std::make_shared<client::ProofTable>();
+    const auto capabilities = std::make_shared<client::CapabilityTable>();
     for (size_t index = 0; index <= kWorkloadClientCount; ++index) {
       const client::ClientOptions options{
           .minimum_hedge_delay = random_.choose_value<Duration>({2ms, 250ms, 250ms}),
           .metadata_cache_bytes = random_.choose_value<size_t>({0, 2000, 1 << 20, 1 << 20}),
-          .proofs = proofs};
+          .capabilities = capabilities};
       clients_.push_back(is_confined
                              ? cluster_.start_client(options, {PeerRole::kClient, "", kExportPath},
                                                      fmt::format("192.0.2.{}", index))

@@ -144,7 +144,8 @@ Task<Result<Bytes>> ChunkReader::read_from_holders(ChunkReference chunk, uint32_
 
 Task<Result<Bytes>> ChunkReader::read_or_decode(ChunkReference fragment, uint32_t offset,
                                                 uint32_t length, ReadAnswers& answers) {
-  hedge_debt_bytes_ -= std::min<uint64_t>(hedge_debt_bytes_, std::max(length, kBlockSize));
+  used_hedge_budget_bytes_ -=
+      std::min<uint64_t>(used_hedge_budget_bytes_, std::max(length, kBlockSize));
   const auto has_healthy_holder = [&] {
     return std::ranges::any_of(holders_.list_sources(fragment),
                                std::bind_front(&HolderReader::is_healthy, &holders_));
@@ -172,9 +173,9 @@ Task<Result<Bytes>> ChunkReader::read_or_decode(ChunkReference fragment, uint32_
 }
 
 bool ChunkReader::consume_hedge_credit(uint32_t length) {
-  if (hedge_debt_bytes_ >= kHedgeCostFactor * kHedgeBurstBytes) return false;
+  if (used_hedge_budget_bytes_ >= kHedgeCostFactor * kHedgeBurstBytes) return false;
   record_coverage("chunk.hedged_decode");
-  hedge_debt_bytes_ += kHedgeCostFactor * std::max(length, kBlockSize);
+  used_hedge_budget_bytes_ += kHedgeCostFactor * std::max(length, kBlockSize);
   return true;
 }
 

@@ -46,7 +46,7 @@ class ChunkReader {
   HolderReader holders_;
   uint64_t decoded_bytes_ = 0;
   // Grows with each decode that only hedges a healthy holder, and shrinks with each read.
-  uint64_t hedge_debt_bytes_ = 0;
+  uint64_t used_hedge_budget_bytes_ = 0;
 };
 
 }  // namespace reelfs::chunk

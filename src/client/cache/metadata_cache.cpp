@@ -212,7 +212,7 @@ Task<Result<OpenResponse>> MetadataCache::open_file(OpenRequest request) {
 }
 
 Task<Result<ReadDirectoryResponse>> MetadataCache::read_directory(ReadDirectoryRequest request) {
-  if (request.listing_proof != Proof() || request.returns_replaced_targets)
+  if (request.listing_capability != Capability() || request.returns_replaced_targets)
     co_return co_await client_.call(route_, std::move(request));
   const bool was_refused = is_refused({request.directory, ReadKind::kEntries});
   if (!co_await lease_.acquire_lease() || (was_refused && request.with_attributes))

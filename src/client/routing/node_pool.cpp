@@ -28,9 +28,9 @@ constexpr int kSuspicionBurstCount = 2;
 
 }  // namespace
 
-NodePool::NodePool(Network& network, const ClientOptions& options, ProofTable& proofs)
+NodePool::NodePool(Network& network, const ClientOptions& options, CapabilityTable& capabilities)
     : options_(options),
-      proofs_(proofs),
+      capabilities_(capabilities),
       endpoint_(network, {.silence_timeout = options.silence_timeout,
                           .probe_pause = kProbePause,
                           .on_late_answer = [this] { double_timeouts(); }}),
@@ -110,7 +110,7 @@ Task<> NodePool::restore_node_later(size_t node_index, Route route, bool require
   while (requires_probe && selector_.is_suspected(node_index) && selector_.is_member(node_index)) {
     // The probe is a read that needs a quorum, so a node in a minority fails it.
     CheckAccessRequest request{.inode = kRootInode};
-    proofs_.attach_proofs(request);
+    capabilities_.attach_capabilities(request);
     const auto reply =
         co_await get_channel(node_index, route).call(std::move(request), kProbeTimeout);
     if (reply || !is_transient(reply.error().code)) break;

@@ -13,7 +13,7 @@ namespace reelfs::client {
 // A client's connections to the nodes, and the health of those nodes.
 class NodePool {
  public:
-  NodePool(Network& network, const ClientOptions& options, ProofTable& proofs);
+  NodePool(Network& network, const ClientOptions& options, CapabilityTable& capabilities);
 
   void set_directory(const NodeDirectory& directory);
   // Closes the connections to the servers among `revocations`, and sends nothing on new ones.
@@ -46,7 +46,7 @@ class NodePool {
   Task<> restore_node_later(size_t node_index, Route route, bool requires_probe);
 
   const ClientOptions& options_;
-  ProofTable& proofs_;
+  CapabilityTable& capabilities_;
   rpc::Endpoint endpoint_;
   rpc::Endpoint bulk_endpoint_;
   NodeSelector selector_;

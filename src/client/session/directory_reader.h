@@ -35,7 +35,7 @@ class DirectoryReader {
   // Continues the listing in another session.
   void set_session(Session& session) { session_ = &session; }
   void set_credentials(Credentials credentials) { request_.credentials = std::move(credentials); }
-  void set_listing_proof(Proof proof) { request_.listing_proof = proof; }
+  void set_listing_capability(Capability capability) { request_.listing_capability = capability; }
 
   [[nodiscard]] size_t get_buffered_count() const { return entries_.size(); }
   // Frees the buffered entries, which the next call reads again. The caller has used none after

@@ -324,8 +324,8 @@ std::shared_ptr<OpenInode> Session::find_open_inode(InodeId inode) const {
 
 Result<Attributes> Session::merge_local_state(Result<Attributes> attributes) const {
   if (!attributes) return attributes;
-  // The cache may have kept the attributes for longer than the table has kept their proof.
-  client_.get_proofs().record_proofs(*attributes);
+  // The cache may have kept the attributes for longer than the table has kept their capability.
+  client_.get_capabilities().record_capabilities(*attributes);
   if (attributes->type != FileType::kRegular) return attributes;
   const std::shared_ptr<OpenInode> held = find_open_inode(attributes->inode);
   if (!held) return attributes;

@@ -32,7 +32,7 @@ class Session {
       Client& client, std::optional<Duration> timeout = std::nullopt,
       std::shared_ptr<LostWrites> lost_writes = std::make_shared<LostWrites>());
 
-  ~Session() { client_.get_proofs().forget_session(id_); }
+  ~Session() { client_.get_capabilities().forget_session(id_); }
 
   // Flushes buffered writes, then ends the session, which releases its locks. `timeout` limits the
   // second step. A session that is destroyed without this expires like that of a crashed client.
@@ -181,8 +181,8 @@ Task<Result<typename Request::Response>> Session::call(Request request) {
   std::optional<Request> root_mutation;
   if constexpr (Mutation<Request>) {
     guard.emplace(cancelled_mutations_, request.id, MutationTargets::collect_from(request));
-    client_.get_proofs().attach_proofs(request);
-    if (find_root_proof(request) != Proof()) root_mutation = request;
+    client_.get_capabilities().attach_capabilities(request);
+    if (find_root_capability(request) != Capability()) root_mutation = request;
   }
   auto reply = co_await client_.call(route_, std::move(request));
   if (slot) slot->mark_answered();
@@ -193,7 +193,7 @@ Task<Result<typename Request::Response>> Session::call(Request request) {
     if (root_mutation && has_error(reply, ErrorCode::kStaleInode)) {
       slot.reset();
       const auto root = co_await client_.call(route_, GetAttributesRequest{kRootInode});
-      if (root && root->proof != find_root_proof(*root_mutation))
+      if (root && root->capability != find_root_capability(*root_mutation))
         co_return co_await call(std::move(*root_mutation));
     }
   }
@@ -209,7 +209,7 @@ Task<Result<typename Request::Response>> Session::call_node(std::string address,
     request.id = slot->get_request_id(id_);
   }
   auto reply = co_await client_.call_node(address, std::move(request), timeout);
-  if (reply) client_.get_proofs().record_proofs(*reply);
+  if (reply) client_.get_capabilities().record_capabilities(*reply);
   co_return reply;
 }
 

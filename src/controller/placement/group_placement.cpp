@@ -189,8 +189,8 @@ bool GroupPlacement::improves_balance(StorageTarget source, StorageTarget destin
          get_relative_load(source);
 }
 
-bool GroupPlacement::justifies_move(StorageTarget source, StorageTarget destination,
-                                    uint64_t member_size) const {
+bool GroupPlacement::should_move(StorageTarget source, StorageTarget destination,
+                                 uint64_t member_size) const {
   const uint64_t weight = base_weight_ + member_size;
   return get_entry(destination).get_relative_load(weight + weight / 2) +
              get_mean_load() / kLoadToleranceDivisor <

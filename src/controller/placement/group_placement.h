@@ -48,8 +48,8 @@ class GroupPlacement {
   [[nodiscard]] bool improves_balance(StorageTarget source, StorageTarget destination,
                                       uint64_t member_size) const;
   // Like improves_balance, with a margin that is worth the copying, and that no later move undoes.
-  [[nodiscard]] bool justifies_move(StorageTarget source, StorageTarget destination,
-                                    uint64_t member_size) const;
+  [[nodiscard]] bool should_move(StorageTarget source, StorageTarget destination,
+                                 uint64_t member_size) const;
 
  private:
   struct Entry {

@@ -362,7 +362,7 @@ void GroupPlanner::rebalance_group(ChunkGroupInfo& group, bool balances_load) {
     return;
   if (!balances_load || get_budget(source).serves_repair) return;
   try_move(group, index, [&](StorageTarget target) {
-    return placement.justifies_move(source, target, member_sizes_[group.id.value]) &&
+    return placement.should_move(source, target, member_sizes_[group.id.value]) &&
            has_space(target) && !get_budget(target).serves_repair &&
            placement.count_conflicts(group, index, target) <= conflicts;
   });

@@ -94,7 +94,7 @@ struct KernelDirectory {
   bool may_be_mount_point = false;
   uint32_t handle_count = 0;
   // See ReadDirectoryRequest. Only a mount whose root is squashed obtains it.
-  Proof listing_proof;
+  Capability listing_capability;
 };
 
 struct HeldInode;

@@ -69,11 +69,11 @@ void record_buffered_listing(MountState& state, HandleId id) {
 }
 
 // The right to list is checked at the open, but the servers check it for each page. So after a
-// chmod the listing continues as root, or, if that is squashed, with `listing_proof`. Without one,
-// as from a node of release 0.3.0, it has the rights of the directory's owner.
+// chmod the listing continues as root, or, if that is squashed, with `listing_capability`. Without
+// one, as from a node of release 0.3.0, it has the rights of the directory's owner.
 Task<Result<std::span<const DirectoryEntry>>> read_open_directory(DirectoryHandle& handle,
                                                                   InodeId inode,
-                                                                  Proof listing_proof,
+                                                                  Capability listing_capability,
                                                                   DirectoryCookie cookie) {
   auto entries = co_await handle.reader.read_entries_after(cookie);
   if (!has_error(entries, ErrorCode::kAccessDenied)) co_return entries;
@@ -81,7 +81,7 @@ Task<Result<std::span<const DirectoryEntry>>> read_open_directory(DirectoryHandl
                       co_await handle.session->get_directory_permissions(inode));
   handle.reader.set_credentials(
       {handle.session->squashes_root() ? permissions.user : kRootUser, permissions.group});
-  handle.reader.set_listing_proof(listing_proof);
+  handle.reader.set_listing_capability(listing_capability);
   co_return co_await handle.reader.read_entries_after(cookie);
 }
 
@@ -119,13 +119,13 @@ Task<Result<bool>> is_directory_removed(Request& request, KernelNodeId id) {
 Task<Status> check_listing_access(Request& request, KernelNodeId node, Credentials credentials) {
   client::Session& session = *request.get_session();
   const InodeId inode = request.get_inode(node);
-  Proof& listing_proof = request.get_state().nodes.get_directory(node).listing_proof;
+  Capability& listing_capability = request.get_state().nodes.get_directory(node).listing_capability;
   // Another directory can become the root.
-  if (session.squashes_root() && (listing_proof == Proof() || node == kRootNode)) {
+  if (session.squashes_root() && (listing_capability == Capability() || node == kRootNode)) {
     const auto response = co_await session.call(OpenDirectoryRequest{credentials, inode});
     if (has_error(response, ErrorCode::kAccessDenied)) co_return make_error(response.error());
     if (response) {
-      listing_proof = response->listing_proof;
+      listing_capability = response->listing_capability;
       co_return Status();
     }
   }
@@ -165,7 +165,7 @@ Task<Status> serve_read_directory(Request& request, KernelNodeId node, HandleId 
   const DirectoryCookie cookie(offset > kOffsetAfterParent ? offset : 0);
   const KernelDirectory& directory = request.get_state().nodes.get_directory(node);
   const auto entries = co_await read_open_directory(handle, request.get_inode(node),
-                                                    directory.listing_proof, cookie);
+                                                    directory.listing_capability, cookie);
   // The C library takes ENOENT for the end of a listing. That is right only for a removed
   // directory, and not for one of a deleted snapshot or of a replaced export.
   if (has_error(entries, ErrorCode::kStaleInode)) {

@@ -41,9 +41,9 @@ Task<Result<std::vector<std::string>>> read_directory_path(client::Session& sess
     if (!visited_inodes.insert(inode).second) co_return make_error(ErrorCode::kNotFound);
     CO_ASSIGN_OR_RETURN(const Attributes directory, co_await session.get_attributes(inode));
     if (directory.link_count == 0) co_return make_error(ErrorCode::kStaleInode);
-    // A client that is limited to an export needs a proof for each directory but the root.
-    if (directory.proof != Proof() && directory.parent != kRootInode &&
-        session.get_client().get_proofs().find_inode(directory.parent) == Proof()) {
+    // A client that is limited to an export needs a capability for each directory but the root.
+    if (directory.capability != Capability() && directory.parent != kRootInode &&
+        session.get_client().get_capabilities().find_inode(directory.parent) == Capability()) {
       CO_RETURN_IF_ERROR(co_await session.call(GetParentRequest{inode}));
     }
     CO_ASSIGN_OR_RETURN(std::string name,

@@ -25,9 +25,10 @@ HashKey derive_key(const ClusterMap& map, std::string_view purpose, std::string_
   return key;
 }
 
-Proof compute_proof(const HashKey& key, uint64_t value) {
+Capability compute_capability(const HashKey& key, uint64_t value) {
   boost::endian::native_to_little_inplace(value);
-  return Proof(compute_keyed_hash(key, {reinterpret_cast<const char*>(&value), sizeof(value)}));
+  return Capability(
+      compute_keyed_hash(key, {reinterpret_cast<const char*>(&value), sizeof(value)}));
 }
 
 }  // namespace
@@ -63,7 +64,7 @@ ClientAccess ClientAccess::create_for_root(const ClusterMap& map, const PeerIden
 }
 
 void ClientAccess::convert_response(CreateSessionResponse& response) const {
-  response.proof = compute_proof(session_key_, response.session.value);
+  response.capability = compute_capability(session_key_, response.session.value);
   response.squashes_root = squashes_root_;
 }
 
@@ -76,39 +77,40 @@ InodeId ClientAccess::convert_inode(InodeId inode) const {
   return inode == kRootInode ? root_ : inode;
 }
 
-Proof ClientAccess::compute_inode_proof(InodeId inode) const {
-  return compute_proof(inode_key_, inode.value);
+Capability ClientAccess::compute_inode_capability(InodeId inode) const {
+  return compute_capability(inode_key_, inode.value);
 }
 
-// The parent gets no proof. It is outside the export if the inode was created or moved there.
+// The parent gets no capability. It is outside the export if the inode was created or moved there.
 void ClientAccess::convert_attributes(Attributes& attributes) const {
-  attributes.proof = compute_inode_proof(attributes.inode);
+  attributes.capability = compute_inode_capability(attributes.inode);
   attributes.parent = attributes.inode == root_ ? kRootInode : convert_inode(attributes.parent);
   attributes.inode = convert_inode(attributes.inode);
 }
 
-Status ClientAccess::admit_inode(InodeId& inode, Proof proof) const {
+Status ClientAccess::admit_inode(InodeId& inode, Capability capability) const {
   inode = convert_inode(inode);
-  if (inode == root_ || proof == compute_inode_proof(inode)) return {};
+  if (inode == root_ || capability == compute_inode_capability(inode)) return {};
   return make_error(ErrorCode::kStaleInode, "inode {} was not reached through the export",
                     convert_inode(inode));
 }
 
-Proof ClientAccess::compute_listing_proof(InodeId directory) const {
-  return compute_proof(listing_key_, directory.value);
+Capability ClientAccess::compute_listing_capability(InodeId directory) const {
+  return compute_capability(listing_key_, directory.value);
 }
 
-void ClientAccess::apply_listing_proof(ReadDirectoryRequest& request) const {
-  const Proof proof = std::exchange(request.listing_proof, {});
+void ClientAccess::apply_listing_capability(ReadDirectoryRequest& request) const {
+  const Capability capability = std::exchange(request.listing_capability, {});
   const InodeId directory = convert_inode(request.directory);
   // The credentials select the entries of a `.snapshot` directory.
-  if (proof != compute_listing_proof(directory) || is_snapshot_directory(directory)) return;
+  if (capability != compute_listing_capability(directory) || is_snapshot_directory(directory))
+    return;
   request.credentials = {kRootUser};
   request.with_attributes = false;
 }
 
-Status ClientAccess::check_session(std::optional<SessionId> session, Proof proof) const {
-  if (!session || proof == compute_proof(session_key_, session->value)) return {};
+Status ClientAccess::check_session(std::optional<SessionId> session, Capability capability) const {
+  if (!session || capability == compute_capability(session_key_, session->value)) return {};
   return make_error(ErrorCode::kUnauthenticated, "session {} was not issued to this client",
                     *session);
 }
@@ -130,7 +132,7 @@ Status ClientAccess::admit_request_id(RequestId& id, MethodId method) {
 }
 
 uint64_t ClientAccess::make_private_id(uint64_t id) const {
-  return compute_proof(private_id_key_, id).value;
+  return compute_capability(private_id_key_, id).value;
 }
 
 Status check_count(std::string_view description, size_t count, size_t limit) {

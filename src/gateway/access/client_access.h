@@ -3,10 +3,10 @@
 
 #include <string>
 
+#include "protocol/capabilities.h"
 #include "protocol/data_operations.h"
 #include "protocol/lease_operations.h"
 #include "protocol/lock_operations.h"
-#include "protocol/proofs.h"
 #include "protocol/session_operations.h"
 #include "topology/cluster_map.h"
 
@@ -31,20 +31,20 @@ class ClientAccess {
     return is_read_only_ && needs_write_access(request) ? make_error(ErrorCode::kReadOnly)
                                                         : Status();
   }
-  // False if `request` names kRootInode with the proof of another export root.
+  // False if `request` names kRootInode with the capability of another export root.
   template <typename Request>
-  [[nodiscard]] bool matches_root_proof(const Request& request) const {
-    const Proof proof = find_root_proof(request);
-    return proof == Proof() || proof == compute_inode_proof(root_);
+  [[nodiscard]] bool matches_root_capability(const Request& request) const {
+    const Capability capability = find_root_capability(request);
+    return capability == Capability() || capability == compute_inode_capability(root_);
   }
-  // Adds proofs to `response`, and converts it to the client's view.
+  // Adds capabilities to `response`, and converts it to the client's view.
   template <typename Response>
   void convert_response(Response& response) const;
   void convert_response(CreateSessionResponse& response) const;
   void convert_response(RecallBatch& recalls) const;
 
   // `directory` is in the cluster's view.
-  [[nodiscard]] Proof compute_listing_proof(InodeId directory) const;
+  [[nodiscard]] Capability compute_listing_capability(InodeId directory) const;
 
   [[nodiscard]] InodeId get_export_root() const { return root_; }
   [[nodiscard]] bool squashes_root() const { return squashes_root_; }
@@ -55,11 +55,11 @@ class ClientAccess {
 
   // Exchanges the export's root with kRootInode, so it converts in both directions.
   [[nodiscard]] InodeId convert_inode(InodeId inode) const;
-  [[nodiscard]] Proof compute_inode_proof(InodeId inode) const;
+  [[nodiscard]] Capability compute_inode_capability(InodeId inode) const;
   void convert_attributes(Attributes& attributes) const;
-  Status admit_inode(InodeId& inode, Proof proof) const;
-  void apply_listing_proof(ReadDirectoryRequest& request) const;
-  [[nodiscard]] Status check_session(std::optional<SessionId> session, Proof proof) const;
+  Status admit_inode(InodeId& inode, Capability capability) const;
+  void apply_listing_capability(ReadDirectoryRequest& request) const;
+  [[nodiscard]] Status check_session(std::optional<SessionId> session, Capability capability) const;
   static Status admit_request_id(RequestId& id, MethodId method);
   // Maps an id that the client chose to one that no other credential can choose.
   [[nodiscard]] uint64_t make_private_id(uint64_t id) const;
@@ -85,7 +85,7 @@ template <typename Request>
 Status ClientAccess::admit_request(Request& request) const {
   RETURN_IF_ERROR(check_limits(request));
   if constexpr (SessionRequest<Request>) {
-    RETURN_IF_ERROR(check_session(find_request_session(request), request.proofs.session));
+    RETURN_IF_ERROR(check_session(find_request_session(request), request.capabilities.session));
   }
   if constexpr (Mutation<Request> && requires { request.token; }) {
     if (request.token && request.token->session != request.id.session) {
@@ -97,7 +97,7 @@ Status ClientAccess::admit_request(Request& request) const {
   if constexpr (requires { request.credentials; }) {
     if (squashes_root_) squash_root(request.credentials);
   }
-  if constexpr (std::is_same_v<Request, ReadDirectoryRequest>) apply_listing_proof(request);
+  if constexpr (std::is_same_v<Request, ReadDirectoryRequest>) apply_listing_capability(request);
   if constexpr (requires { request.holder; }) {
     // An export that gets another root also gets other holders, whose caches start empty.
     request.holder.id = LeaseHolderId(make_private_id(request.holder.id.value ^ root_.value));
@@ -116,8 +116,8 @@ Status ClientAccess::admit_request(Request& request) const {
     // The client derives the owner from the inode number, which is not the true one here.
     if (request.entry.directory == kRootInode) request.id.prior_owner.reset();
   }
-  visit_request_inodes(request, [&](InodeId& inode, Proof proof) {
-    if (status) status = admit_inode(inode, proof);
+  visit_request_inodes(request, [&](InodeId& inode, Capability capability) {
+    if (status) status = admit_inode(inode, capability);
   });
   return status;
 }

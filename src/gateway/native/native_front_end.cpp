@@ -128,17 +128,17 @@ auto start_request(Gateway& gateway, GetParentRequest request, const ClientAcces
 }
 
 Task<Result<OpenDirectoryResponse>> open_directory(Gateway& gateway, OpenDirectoryRequest request,
-                                                   Proof listing_proof) {
+                                                   Capability listing_capability) {
   CO_RETURN_IF_ERROR(co_await gateway.execute_request(
       CheckAccessRequest{std::move(request.credentials), request.directory, kAccessRead}));
-  co_return OpenDirectoryResponse{listing_proof};
+  co_return OpenDirectoryResponse{listing_capability};
 }
 
 auto start_request(Gateway& gateway, OpenDirectoryRequest request, const ClientAccess* access,
                    rpc::CallContext /*call*/) {
-  const Proof proof =
-      access != nullptr ? access->compute_listing_proof(request.directory) : Proof();
-  return open_directory(gateway, std::move(request), proof);
+  const Capability capability =
+      access != nullptr ? access->compute_listing_capability(request.directory) : Capability();
+  return open_directory(gateway, std::move(request), capability);
 }
 
 Task<Result<RootSquashing>> get_root_squashing(const ShardRouter& router, Gateway& gateway,
@@ -165,24 +165,25 @@ Task<Result<InodeId>> find_export_root(Gateway& gateway, const Result<ClientAcce
   co_return root;
 }
 
-// Returns the directory that was exported at the client's path when it got the proofs of `request`,
-// unless those are valid for `access`.
+// Returns the directory that was exported at the client's path when it got the capabilities of
+// `request`, unless those are valid for `access`.
 template <Mutation Request>
 std::optional<InodeId> find_former_root(const ClusterMap& map, const PeerIdentity& identity,
                                         const Result<ClientAccess>& access,
                                         const Request& request) {
-  const auto has_valid_proofs = [&](InodeId root) {
+  const auto has_valid_capabilities = [&](InodeId root) {
     const ClientAccess candidate = ClientAccess::create_for_root(map, identity, root);
     Request copy = request;
-    return candidate.matches_root_proof(request) && candidate.admit_request(copy).has_value();
+    return candidate.matches_root_capability(request) && candidate.admit_request(copy).has_value();
   };
   if (std::ranges::count(map.former_exports, identity.export_path, &FormerExport::path) == 0 ||
-      (access && has_valid_proofs(access->get_export_root()))) {
+      (access && has_valid_capabilities(access->get_export_root()))) {
     return std::nullopt;
   }
   std::optional<InodeId> root;
   for (const FormerExport& former : map.former_exports) {
-    if (former.path == identity.export_path && has_valid_proofs(former.root)) root = former.root;
+    if (former.path == identity.export_path && has_valid_capabilities(former.root))
+      root = former.root;
   }
   return root;
 }
@@ -212,7 +213,7 @@ Task<Result<Response>> refuse_mutation(const ShardRouter& router, Gateway& gatew
   if (!access.admit_request(request)) co_return make_error(std::move(error));
   CO_RETURN_IF_ERROR(co_await record_refusal(gateway, request, std::move(error)));
   Task<Result<Response>> replay = gateway.execute_request(request);
-  if (!request.proofs.accepts_wide_times) replay = clamp_response_times(std::move(replay));
+  if (!request.capabilities.accepts_wide_times) replay = clamp_response_times(std::move(replay));
   if (access.is_confined()) replay = convert_response(access, std::move(replay));
   co_return co_await replay;
 }
@@ -223,7 +224,7 @@ template <typename Request>
 Task<Status> check_directories_are_exported(Gateway& gateway, const Request& request,
                                             InodeId export_root) {
   std::vector<InodeId> inodes;
-  visit_request_inodes(request, [&](InodeId inode, Proof /*proof*/) {
+  visit_request_inodes(request, [&](InodeId inode, Capability /*capability*/) {
     if (std::ranges::count(inodes, inode) == 0) inodes.push_back(inode);
   });
   for (const InodeId inode : inodes) {
@@ -254,7 +255,8 @@ Task<Result<Response>> execute_admitted_request(Gateway& gateway, Request&& requ
   if constexpr (!kManagesLeases)
     meter.count_request(get_operation(request), call.identity->name, *call.peer_address);
   [[maybe_unused]] bool clamps_times = false;
-  if constexpr (ResponseWithAttributes<Response>) clamps_times = !request.proofs.accepts_wide_times;
+  if constexpr (ResponseWithAttributes<Response>)
+    clamps_times = !request.capabilities.accepts_wide_times;
   Task<Result<Response>> task =
       start_request(gateway, std::forward<Request>(request), access, call);
   if constexpr (ResponseWithAttributes<Response>) {

@@ -6,7 +6,7 @@ namespace reelfs::metadata {
 namespace {
 
 // True if a check of `steps` shows that `entry` is no subdirectory before the change.
-bool excludes_subdirectory(const ShardSteps& steps, const HashedName& entry) {
+bool excludes_subdirectory(const ParticipantPlan& steps, const HashedName& entry) {
   const CheckEntry* check = find_entry_check(steps, entry);
   return check != nullptr &&
          (!check->expected.target || check->expected.target->type != FileType::kDirectory);
@@ -58,13 +58,13 @@ struct ChangedLeaseCollector {
   }
 
   storage::View& view;
-  const ShardSteps& steps;
+  const ParticipantPlan& steps;
   LeaseKeyList& keys;
 };
 
 }  // namespace
 
-LeaseKeyList list_changed_leases(storage::View& view, const ShardSteps& steps) {
+LeaseKeyList list_changed_leases(storage::View& view, const ParticipantPlan& steps) {
   LeaseKeyList keys;
   for (const Effect& effect : steps.effects) {
     std::visit(ChangedLeaseCollector{view, steps, keys}, effect);

@@ -22,7 +22,7 @@ constexpr Duration kRecallTimeout = kLeaseExpiryWait + 400ms;
 constexpr Duration kFencingDelay = 400ms;
 constexpr Duration kRecallRetryDelay = 50ms;
 
-struct MarkRow {
+struct LeasedDirectoryRow {
   // False in a mark of release 0.2.0, whose leases end by themselves.
   bool has_broker_rows = false;
 };
@@ -75,7 +75,7 @@ Task<Status> LeaseTable::recover_state() {
   for (const storage::Row& row : mark_rows) {
     record_coverage("lease.inherited");
     inherited_marks_.insert(parse_mark_row_key(row.key));
-    if (!storage::decode_row<MarkRow>(row.value).has_broker_rows)
+    if (!storage::decode_row<LeasedDirectoryRow>(row.value).has_broker_rows)
       minimum_duration = kLeaseExpiryWait;
   }
   std::vector<BrokerId> brokers;
@@ -98,7 +98,8 @@ GrantOutcome LeaseTable::grant_key(storage::View& view, const LeaseKey& key,
   }
   const Key broker_key(Table::kLeaseBroker, broker.incarnation.value);
   const bool is_broker_listed = view.get_value(broker_key).has_value();
-  if (!view.get_value(make_mark_row_key(key))) view.put_row(make_mark_row_key(key), MarkRow{true});
+  if (!view.get_value(make_mark_row_key(key)))
+    view.put_row(make_mark_row_key(key), LeasedDirectoryRow{true});
   if (!is_broker_listed) view.put_row(broker_key, broker);
   if (state == granted_keys_.end() &&
       (granted_keys_.size() >= kMaximumGrantedKeyCount || should_force_path("lease.evict_key"))) {
@@ -292,7 +293,7 @@ Task<> LeaseTable::adopt_inherited_keys(std::vector<BrokerId> brokers, Duration 
           if (!is_mark_used(mark, nullptr)) {
             view.erase_row(make_mark_row_key(mark));
           } else if (minimum_duration > Duration()) {
-            view.put_row(make_mark_row_key(mark), MarkRow{true});
+            view.put_row(make_mark_row_key(mark), LeasedDirectoryRow{true});
           }
           return {};
         }));

@@ -16,7 +16,7 @@ void register_table_handlers(MetadataService& service) {
    ...);
 }
 
-Task<Result<Bytes>> pin_result(ShardLeader& leader, PinResultRequest request) {
+Task<Result<Bytes>> record_first_result(ShardLeader& leader, PinResultRequest request) {
   co_return co_await mutate_client_state(leader, leader.get_sessions().get_registry(), request.id,
                                          [&](storage::View& /*view*/) { return request.result; });
 }
@@ -38,13 +38,13 @@ void register_handlers(MetadataService& service) {
                           UpdateCallbackStateRequest, DestroyNfsSessionRequest,
                           DestroyClientRequest, CompleteReclaimRequest>(service);
   register_table_handlers<&LeaderState::get_opens, AddOpenRequest, FailOpenRequest,
-                          CheckShareRequest, SettleOpenRequest, ReleaseShareRequest,
+                          CheckShareRequest, ResolveShareCheckRequest, ReleaseShareRequest,
                           DowngradeOpenRequest, CloseOpenRequest, CheckStatesRequest,
                           PrepareLockRequest, RecordLockRequest, UndoLockRequest, FreeStateRequest,
                           FindHeldInodesRequest, HasOpenRequest>(service);
   register_table_handlers<&LeaderState::get_pending_mutations, AttachConnectionRequest,
                           AnnounceMutationRequest>(service);
-  service.register_handler(&pin_result);
+  service.register_handler(&record_first_result);
   service.register_handler(&read_link_directory);
 }
 

@@ -219,7 +219,8 @@ struct AddOpenResponse {
   OpenState open;
   // The owner's open before this request.
   std::optional<OpenState> previous_open;
-  // If set, the sender must look for conflicts at every home shard and send SettleOpenRequest.
+  // If set, the sender must look for conflicts at every home shard and send
+  // ResolveShareCheckRequest.
   bool needs_share_check = false;
 };
 
@@ -290,7 +291,7 @@ struct CheckShareRequest {
 };
 
 // Undoes the open and returns NFS4ERR_SHARE_DENIED if has_conflict.
-struct SettleOpenRequest {
+struct ResolveShareCheckRequest {
   static constexpr MethodId kMethod{512};
   using Response = rpc::Empty;
 

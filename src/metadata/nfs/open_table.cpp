@@ -157,7 +157,7 @@ Task<Result<bool>> OpenTable::handle_request(CheckShareRequest request) {
       });
 }
 
-Task<Result<rpc::Empty>> OpenTable::handle_request(SettleOpenRequest request) {
+Task<Result<rpc::Empty>> OpenTable::handle_request(ResolveShareCheckRequest request) {
   return change_states(request.id, request.added.open.id.inode,
                        [request](FileStates& states) -> Result<rpc::Empty> {
                          if (!request.has_conflict) return rpc::Empty();

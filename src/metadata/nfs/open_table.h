@@ -38,7 +38,7 @@ class OpenTable {
   Task<Result<AddOpenResponse>> handle_request(AddOpenRequest request);
   Task<Result<AddOpenResponse>> handle_request(FailOpenRequest request);
   Task<Result<bool>> handle_request(CheckShareRequest request);
-  Task<Result<rpc::Empty>> handle_request(SettleOpenRequest request);
+  Task<Result<rpc::Empty>> handle_request(ResolveShareCheckRequest request);
   Task<Result<rpc::Empty>> handle_request(ReleaseShareRequest request);
   Task<Result<NfsStateId>> handle_request(DowngradeOpenRequest request);
   Task<Result<CloseOpenResponse>> handle_request(CloseOpenRequest request);

@@ -92,7 +92,7 @@ LockClaims list_retry_queues(const Plan& plan) {
   // No name has this hash.
   constexpr uint64_t kRetryQueueQualifier = UINT64_MAX;
   LockClaims queues;
-  for (const ShardSteps* steps : plan.list_locked_steps()) {
+  for (const ParticipantPlan* steps : plan.list_locked_steps()) {
     for (const auto& [key, mode] : list_claims(*steps)) {
       if (key.scope == LockScope::kInode && mode == LockMode::kExclusive)
         queues.push_back({{LockScope::kPlanning, key.inode, kRetryQueueQualifier}, mode});

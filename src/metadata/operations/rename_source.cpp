@@ -26,9 +26,9 @@ bool can_prepare_source(ShardId shard, const PrepareRenameSourceRequest& request
 
 }  // namespace
 
-ShardSteps make_source_steps(ShardId shard, const HashedName& entry, const EntryState& state,
-                             InodeId link_directory) {
-  ShardSteps steps{shard, {CheckEntry{entry, state}}};
+ParticipantPlan make_source_steps(ShardId shard, const HashedName& entry, const EntryState& state,
+                                  InodeId link_directory) {
+  ParticipantPlan steps{shard, {CheckEntry{entry, state}}};
   if (state.target && get_home_shard(state.target->inode) == shard) {
     steps.effects.emplace_back(AddToLinkCount{state.target->inode, 0, link_directory});
   }

@@ -30,8 +30,8 @@ struct PrepareRenameSourceRequest {
 };
 
 // Returns the steps on `shard` of a rename that moves the file at `entry` to another shard.
-[[nodiscard]] ShardSteps make_source_steps(ShardId shard, const HashedName& entry,
-                                           const EntryState& state, InodeId link_directory);
+[[nodiscard]] ParticipantPlan make_source_steps(ShardId shard, const HashedName& entry,
+                                                const EntryState& state, InodeId link_directory);
 
 Task<Result<RenameSource>> prepare_rename_source(ShardLeader& leader,
                                                  PrepareRenameSourceRequest request);

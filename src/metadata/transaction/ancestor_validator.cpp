@@ -9,7 +9,7 @@ namespace reelfs::metadata {
 AncestorValidator::AncestorValidator(ShardRouter& router)
     : router_(router), batches_([this](ShardId shard) { return validate_batch(shard); }) {}
 
-Task<Result<rpc::Empty>> AncestorValidator::validate_steps(const ShardSteps& steps, Age age) {
+Task<Result<rpc::Empty>> AncestorValidator::validate_steps(const ParticipantPlan& steps, Age age) {
   std::vector<CheckParent>& queue = queued_checks_[steps.shard];
   for (const Check& check : steps.checks) queue.push_back(std::get<CheckParent>(check));
   Result<rpc::Empty> result = co_await batches_.read_value(steps.shard);

@@ -17,7 +17,7 @@ class AncestorValidator {
   explicit AncestorValidator(ShardRouter& router);
 
   // `steps` must outlive the call.
-  Task<Result<rpc::Empty>> validate_steps(const ShardSteps& steps, Age age);
+  Task<Result<rpc::Empty>> validate_steps(const ParticipantPlan& steps, Age age);
 
  private:
   // Must take the queued checks before it first suspends, so that each caller awaits the request

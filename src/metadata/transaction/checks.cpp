@@ -68,7 +68,7 @@ InodeState make_inode_state(const InodeRow& row) {
           .layout_version = row.layout_version};
 }
 
-const CheckEntry* find_entry_check(const ShardSteps& steps, const HashedName& entry) {
+const CheckEntry* find_entry_check(const ParticipantPlan& steps, const HashedName& entry) {
   for (const Check& step : steps.checks) {
     const auto* check = std::get_if<CheckEntry>(&step);
     if (check != nullptr && check->entry == entry) return check;
@@ -76,7 +76,7 @@ const CheckEntry* find_entry_check(const ShardSteps& steps, const HashedName& en
   return nullptr;
 }
 
-Status validate_checks(storage::View& view, const ShardSteps& steps) {
+Status validate_checks(storage::View& view, const ParticipantPlan& steps) {
   for (const Check& check : steps.checks) {
     if (!std::visit(CheckEvaluator{view, steps.shard}, check)) {
       record_coverage("metadata.check_failed");

@@ -50,7 +50,7 @@ struct ClaimCollector {
 
 }  // namespace
 
-LockClaims list_claims(const ShardSteps& steps) {
+LockClaims list_claims(const ParticipantPlan& steps) {
   LockClaims claims;
   for (const Check& check : steps.checks) std::visit(ClaimCollector{claims}, check);
   for (const Effect& effect : steps.effects) std::visit(ClaimCollector{claims}, effect);

@@ -30,7 +30,7 @@ void merge_failure(Status& status, const Error& failure) {
 }
 
 // False if a ValidateRequest is enough for the steps of a remote shard.
-bool needs_intent(const ShardSteps& steps) {
+bool needs_intent(const ParticipantPlan& steps) {
   return !steps.effects.empty() || std::ranges::any_of(steps.checks, [](const Check& check) {
     const auto* parent_check = std::get_if<CheckParent>(&check);
     return parent_check == nullptr || !parent_check->change_counter;
@@ -41,19 +41,19 @@ bool needs_intent(const ShardSteps& steps) {
 
 void Plan::discard_effects() {
   local_steps_.effects.clear();
-  for (ShardSteps& steps : remote_steps_) steps.effects.clear();
-  std::erase_if(remote_steps_, [](const ShardSteps& steps) { return steps.checks.empty(); });
+  for (ParticipantPlan& steps : remote_steps_) steps.effects.clear();
+  std::erase_if(remote_steps_, [](const ParticipantPlan& steps) { return steps.checks.empty(); });
 }
 
-ShardSteps& Plan::get_steps(ShardId shard) {
+ParticipantPlan& Plan::get_steps(ShardId shard) {
   if (shard == local_steps_.shard) return local_steps_;
-  const auto steps = std::ranges::find(remote_steps_, shard, &ShardSteps::shard);
-  return steps != remote_steps_.end() ? *steps : remote_steps_.emplace_back(ShardSteps{shard});
+  const auto steps = std::ranges::find(remote_steps_, shard, &ParticipantPlan::shard);
+  return steps != remote_steps_.end() ? *steps : remote_steps_.emplace_back(ParticipantPlan{shard});
 }
 
-std::vector<const ShardSteps*> Plan::list_locked_steps() const {
-  std::vector<const ShardSteps*> locked_steps{&local_steps_};
-  for (const ShardSteps& steps : remote_steps_) {
+std::vector<const ParticipantPlan*> Plan::list_locked_steps() const {
+  std::vector<const ParticipantPlan*> locked_steps{&local_steps_};
+  for (const ParticipantPlan& steps : remote_steps_) {
     if (needs_intent(steps)) locked_steps.push_back(&steps);
   }
   return locked_steps;
@@ -171,7 +171,7 @@ Task<Result<Outcome>> Coordinator::get_outcome(GetOutcomeRequest request) {
 // Waits without locks for shards that are known to be down, so that they block no other operation.
 Task<Status> Coordinator::wait_for_participants(const Plan& plan) {
   ShardRouter& router = leader_.get_router();
-  for (const ShardSteps& steps : plan.remote_steps_) {
+  for (const ParticipantPlan& steps : plan.remote_steps_) {
     if (router.is_shard_reachable(steps.shard)) continue;
     CO_RETURN_IF_ERROR(co_await router.call_leader(steps.shard, ProbeShardRequest()));
   }
@@ -181,7 +181,7 @@ Task<Status> Coordinator::wait_for_participants(const Plan& plan) {
 Task<Status> Coordinator::prepare_intents(const Plan& plan, Attempt& attempt, Age age,
                                           std::vector<IntentId>& intents) {
   const auto& early_intent = attempt.early_intent_;
-  const auto is_prepared = [&](const ShardSteps& steps) {
+  const auto is_prepared = [&](const ParticipantPlan& steps) {
     return early_intent && encode_value(steps) == encode_value(early_intent->steps);
   };
   if (early_intent && std::ranges::none_of(plan.remote_steps_, is_prepared)) {
@@ -192,7 +192,7 @@ Task<Status> Coordinator::prepare_intents(const Plan& plan, Attempt& attempt, Ag
                                       kMaximumPrepareTimeout);
   std::vector<Task<Result<IntentId>>> calls;
   calls.reserve(plan.remote_steps_.size());
-  for (const ShardSteps& steps : plan.remote_steps_) {
+  for (const ParticipantPlan& steps : plan.remote_steps_) {
     if (!needs_intent(steps) || is_prepared(steps)) continue;
     calls.push_back(leader_.get_router().call_leader(
         steps.shard, PrepareRequest{{attempt.get_id(), age, steps}}, timeout));
@@ -212,7 +212,7 @@ Task<Status> Coordinator::validate_ancestors(const Plan& plan, Age age) {
   record_coverage("metadata.ancestors_validated");
   std::vector<Task<Result<rpc::Empty>>> calls;
   calls.reserve(plan.remote_steps_.size());
-  for (const ShardSteps& steps : plan.remote_steps_) {
+  for (const ParticipantPlan& steps : plan.remote_steps_) {
     if (needs_intent(steps)) continue;
     calls.push_back(ancestor_validator_.validate_steps(steps, age));
   }

@@ -30,15 +30,15 @@ class Plan {
   // Leaves a read-only transaction, which proves the state that an error reply describes.
   void discard_effects();
   // Returns the steps whose locks are held until the commit.
-  [[nodiscard]] std::vector<const ShardSteps*> list_locked_steps() const;
+  [[nodiscard]] std::vector<const ParticipantPlan*> list_locked_steps() const;
 
  private:
   friend class Coordinator;
 
-  ShardSteps& get_steps(ShardId shard);
+  ParticipantPlan& get_steps(ShardId shard);
 
-  ShardSteps local_steps_;
-  std::vector<ShardSteps> remote_steps_;
+  ParticipantPlan local_steps_;
+  std::vector<ParticipantPlan> remote_steps_;
   Duration prepare_timeout_;
 };
 
@@ -56,7 +56,7 @@ class Attempt {
   void abandon_id();
   // Takes over an intent that was prepared before the plan was complete. The attempt aborts unless
   // the plan has exactly `steps` for that shard.
-  void adopt_intent(IntentId intent, ShardSteps steps) {
+  void adopt_intent(IntentId intent, ParticipantPlan steps) {
     early_intent_ = {intent, std::move(steps)};
   }
 
@@ -65,7 +65,7 @@ class Attempt {
 
   struct EarlyIntent {
     IntentId id;
-    ShardSteps steps;
+    ParticipantPlan steps;
   };
 
   Coordinator& coordinator_;

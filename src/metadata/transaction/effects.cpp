@@ -299,7 +299,7 @@ class EffectWriter {
 }  // namespace
 
 Status apply_effects(LeaderContext& leader, EffectObserver& observer, storage::View& view,
-                     const ShardSteps& steps, WallTime commit_time) {
+                     const ParticipantPlan& steps, WallTime commit_time) {
   EffectWriter writer(leader, view, commit_time);
   for (const Effect& effect : steps.effects) std::visit(writer, effect);
   return writer.finish_effects(observer);

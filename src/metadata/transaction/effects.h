@@ -19,6 +19,6 @@ class EffectObserver {
 // kConflict. The checks exclude that, except with damaged rows, or on a deposed leader, whose plan
 // can name rows that its successor has created.
 Status apply_effects(LeaderContext& leader, EffectObserver& observer, storage::View& view,
-                     const ShardSteps& steps, WallTime commit_time);
+                     const ParticipantPlan& steps, WallTime commit_time);
 
 }  // namespace reelfs::metadata

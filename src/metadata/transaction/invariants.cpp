@@ -9,7 +9,7 @@
 namespace reelfs::metadata {
 namespace {
 
-using TransactionSteps = absl::InlinedVector<const ShardSteps*, 8>;
+using TransactionSteps = absl::InlinedVector<const ParticipantPlan*, 8>;
 
 template <typename Step, typename Variant>
 const Step* find_step(const std::vector<Variant>& steps) {
@@ -21,7 +21,7 @@ const Step* find_step(const std::vector<Variant>& steps) {
 
 template <typename Step>
 const Step* find_effect_on_shard(const TransactionSteps& transaction, ShardId shard) {
-  const auto steps = std::ranges::find(transaction, shard, &ShardSteps::shard);
+  const auto steps = std::ranges::find(transaction, shard, &ParticipantPlan::shard);
   return steps == transaction.end() ? nullptr : find_step<Step>((*steps)->effects);
 }
 
@@ -35,23 +35,23 @@ struct LinkChange {
 
 class LinkChangeCollector {
  public:
-  void add_effect(const ShardSteps& steps, const SetEntry& effect) {
+  void add_effect(const ParticipantPlan& steps, const SetEntry& effect) {
     const CheckEntry* check = find_entry_check(steps, effect.entry);
     REELFS_CHECK(check != nullptr, "an entry of directory {} on shard {} changes without a check",
                  effect.entry.directory, steps.shard);
     if (check->expected.target) --get_change(check->expected.target->inode).entry_increment;
     if (effect.target) ++get_change(effect.target->inode).entry_increment;
   }
-  void add_effect(const ShardSteps& /*steps*/, const CreateInode& effect) {
+  void add_effect(const ParticipantPlan& /*steps*/, const CreateInode& effect) {
     get_change(effect.inode).link_increment += effect.row.link_count;
   }
-  void add_effect(const ShardSteps& /*steps*/, const AddToLinkCount& effect) {
+  void add_effect(const ParticipantPlan& /*steps*/, const AddToLinkCount& effect) {
     get_change(effect.inode).link_increment += effect.increment;
   }
-  void add_effect(const ShardSteps& /*steps*/, const SetLinkCount& effect) {
+  void add_effect(const ParticipantPlan& /*steps*/, const SetLinkCount& effect) {
     get_change(effect.inode).is_repair = true;
   }
-  void add_effect(const ShardSteps& /*steps*/, const auto& /*effect*/) {}
+  void add_effect(const ParticipantPlan& /*steps*/, const auto& /*effect*/) {}
 
   [[nodiscard]] std::span<const LinkChange> get_changes() const { return changes_; }
 
@@ -66,7 +66,7 @@ class LinkChangeCollector {
 
 void check_link_counts(const TransactionSteps& transaction) {
   LinkChangeCollector collector;
-  for (const ShardSteps* steps : transaction) {
+  for (const ParticipantPlan* steps : transaction) {
     for (const Effect& effect : steps->effects) {
       std::visit([&](const auto& step) { collector.add_effect(*steps, step); }, effect);
     }
@@ -78,7 +78,7 @@ void check_link_counts(const TransactionSteps& transaction) {
   }
 }
 
-void check_split(const TransactionSteps& transaction, const ShardSteps& source,
+void check_split(const TransactionSteps& transaction, const ParticipantPlan& source,
                  const ShrinkPartition& shrink) {
   const InodeId directory = shrink.directory;
   const auto* old_partition = find_step<CheckPartitionUnchanged>(source.checks);
@@ -112,11 +112,11 @@ void check_split(const TransactionSteps& transaction, const ShardSteps& source,
 
 }  // namespace
 
-void check_transaction_invariants(const ShardSteps& local_steps,
-                                  std::span<const ShardSteps> remote_steps,
+void check_transaction_invariants(const ParticipantPlan& local_steps,
+                                  std::span<const ParticipantPlan> remote_steps,
                                   std::span<const IntentId> intents) {
   TransactionSteps transaction{&local_steps};
-  for (const ShardSteps& steps : remote_steps) {
+  for (const ParticipantPlan& steps : remote_steps) {
     const auto intent_count = std::ranges::count(
         intents, steps.shard, [](const IntentId& intent) { return intent.id.shard; });
     REELFS_CHECK(steps.effects.empty() || intent_count == 1,

@@ -15,8 +15,8 @@ namespace reelfs::metadata {
 //   layout names.
 // The result depends only on the steps, so damaged rows cannot cause an abort. Requires that all
 // checks have been validated, because the reads of a plan can contradict each other.
-void check_transaction_invariants(const ShardSteps& local_steps,
-                                  std::span<const ShardSteps> remote_steps,
+void check_transaction_invariants(const ParticipantPlan& local_steps,
+                                  std::span<const ParticipantPlan> remote_steps,
                                   std::span<const IntentId> intents);
 
 }  // namespace reelfs::metadata

@@ -36,8 +36,8 @@ Task<> ReservationTable::expire_reservation(Age age, std::weak_ptr<LockHolder> l
 }
 
 Task<> ReservationSet::reserve_plan(const Plan& plan) {
-  const std::vector<const ShardSteps*> locked_steps = plan.list_locked_steps();
-  if (std::ranges::any_of(locked_steps, [this](const ShardSteps* steps) {
+  const std::vector<const ParticipantPlan*> locked_steps = plan.list_locked_steps();
+  if (std::ranges::any_of(locked_steps, [this](const ParticipantPlan* steps) {
         return !leader_.get_router().is_shard_reachable(steps->shard);
       })) {
     release_reservations();
@@ -46,7 +46,7 @@ Task<> ReservationSet::reserve_plan(const Plan& plan) {
   record_coverage("metadata.locks_reserved");
   std::vector<ShardId> previous_shards = std::exchange(shards_, {});
   std::vector<Task<Result<rpc::Empty>>> calls;
-  for (const ShardSteps* steps : locked_steps) {
+  for (const ParticipantPlan* steps : locked_steps) {
     const LockClaims claims = list_claims(*steps);
     shards_.push_back(steps->shard);
     std::erase(previous_shards, steps->shard);

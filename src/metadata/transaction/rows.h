@@ -33,7 +33,7 @@ struct IntentId {
 struct IntentRow {
   AttemptId attempt;
   Age age;
-  ShardSteps steps;
+  ParticipantPlan steps;
 };
 
 // Kept until every intent is durably resolved. An attempt without one is pending or aborted.
@@ -71,7 +71,7 @@ struct ValidateRequest {
   using Response = rpc::Empty;
 
   Age age;
-  ShardSteps steps;
+  ParticipantPlan steps;
 };
 
 // Replaces the reservation of the operation with `age`; see reservations.h. Succeeds when no

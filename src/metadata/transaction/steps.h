@@ -158,7 +158,7 @@ using Effect = std::variant<SetEntry, CreateInode, AddToLinkCount, SetParent, Re
                             SetIdleCounters, ShrinkPartition, AdoptPartition, ExtendLayout,
                             EraseMisplacedEntry, SetLinkCount, SetEntryCounts>;
 
-struct ShardSteps {
+struct ParticipantPlan {
   ShardId shard;
   std::vector<Check> checks;
   std::vector<Effect> effects;
@@ -170,13 +170,14 @@ Result<EntryState> load_entry_state(storage::View& view, ShardId shard, const Ha
 [[nodiscard]] InodeState make_inode_state(const InodeRow& row);
 
 // Returns nullptr if `steps` do not check `entry`.
-[[nodiscard]] const CheckEntry* find_entry_check(const ShardSteps& steps, const HashedName& entry);
+[[nodiscard]] const CheckEntry* find_entry_check(const ParticipantPlan& steps,
+                                                 const HashedName& entry);
 
 // Returns the locks that keep the checks of `steps` true and isolate its effects.
-[[nodiscard]] LockClaims list_claims(const ShardSteps& steps);
+[[nodiscard]] LockClaims list_claims(const ParticipantPlan& steps);
 // Returns kConflict unless every check holds.
 // Error::detail is the directory of a failed CheckParent, and otherwise 0.
 // Returns kCorruptData if the effects would lose entries because the rows are damaged.
-Status validate_checks(storage::View& view, const ShardSteps& steps);
+Status validate_checks(storage::View& view, const ParticipantPlan& steps);
 
 }  // namespace reelfs::metadata

@@ -162,7 +162,7 @@ Task<Status> execute_operation(Compound& compound, const SetAttributesOperation&
     CO_ASSIGN_OR_RETURN(request.token, co_await authorize_write(compound, operation.state));
   }
   if (operation.attributes.attributes != Bitmap()) {
-    request.id = compound.make_request_id(Step::kExecute);
+    request.id = compound.make_request_id(OperationPhase::kExecute);
     request.credentials = compound.get_credentials();
     request.inode = handle.inode;
     CO_ASSIGN_OR_RETURN(compound.current_file->attributes,

@@ -42,7 +42,8 @@ Task<Result<std::optional<OpenToken>>> authorize_state(Compound& compound, NfsSt
   CO_ASSIGN_OR_RETURN(state, compound.resolve_file_state(state));
   Result<uint32_t> access = co_await fetch_share_access(compound, state);
   // The compound may go on to close the state.
-  if (compound.has_later_mutation()) access = co_await compound.pin_result(std::move(access));
+  if (compound.has_later_mutation())
+    access = co_await compound.record_first_result(std::move(access));
   CO_RETURN_IF_ERROR(access);
   if (!allows_access(*access, share_access)) co_return make_error(NfsStatus::kOpenMode);
   if ((*access & share_access) == 0) co_return std::nullopt;
@@ -83,7 +84,7 @@ Task<Status> execute_operation(Compound& compound, const WriteOperation& operati
       .data = compound.share_bytes(operation.data.substr(0, kMaximumTransferSize))};
   const auto length = static_cast<uint32_t>(request.data.size());
   CO_ASSIGN_OR_RETURN(request.token, co_await authorize_write(compound, operation.state));
-  request.id = compound.make_request_id(Step::kExecute);
+  request.id = compound.make_request_id(OperationPhase::kExecute);
   CO_ASSIGN_OR_RETURN(const WriteResponse response,
                       co_await compound.call_gateway(std::move(request)));
   compound.current_file->attributes = response.attributes;

@@ -70,7 +70,7 @@ Result<FileHandle> get_source_handle(Compound& compound) {
 template <typename Request>
 Task<Result<typename Request::Response>> change_entry(Compound& compound, Request request) {
   const InodeId directory = request.entry.directory;
-  request.id = compound.make_request_id(Step::kExecute);
+  request.id = compound.make_request_id(OperationPhase::kExecute);
   request.credentials = compound.get_credentials();
   const std::optional<uint64_t> before = co_await read_counter_before(compound, directory);
   CO_ASSIGN_OR_RETURN(auto response, co_await compound.call_gateway(std::move(request)));
@@ -114,7 +114,7 @@ Task<Status> apply_remaining_attributes(Compound& compound, SetAttributesRequest
 
 Task<Result<Attributes>> finish_attribute_changes(Compound& compound, SetAttributesRequest changes,
                                                   InodeId inode) {
-  changes.id = compound.make_request_id(Step::kFinish);
+  changes.id = compound.make_request_id(OperationPhase::kFinish);
   changes.credentials = compound.get_credentials();
   changes.inode = inode;
   if (changes.size) {
@@ -168,7 +168,8 @@ Task<Status> execute_operation(Compound& compound, const RemoveOperation& operat
 Task<Status> execute_operation(Compound& compound, const RenameOperation& operation) {
   CO_ASSIGN_OR_RETURN(const FileHandle source_directory, get_source_handle(compound));
   CO_RETURN_IF_ERROR(check_is_directory(source_directory.type));
-  RenameRequest request{compound.make_request_id(Step::kExecute), compound.get_credentials()};
+  RenameRequest request{compound.make_request_id(OperationPhase::kExecute),
+                        compound.get_credentials()};
   CO_ASSIGN_OR_RETURN(request.entry, make_writable_entry(compound, operation.destination_name));
   CO_ASSIGN_OR_RETURN(request.source, make_entry_name(source_directory, operation.source_name));
 

@@ -13,7 +13,7 @@ Task<Status> change_extended_attribute(Compound& compound, ExtendedAttributeMode
   CO_ASSIGN_OR_RETURN(const FileHandle file, compound.get_current_handle());
   compound.defer_refusal(compound.check_export_is_writable());
   CO_RETURN_IF_ERROR(co_await compound.call_gateway(SetExtendedAttributeRequest{
-      compound.make_request_id(Step::kExecute), compound.get_credentials(), file.inode,
+      compound.make_request_id(OperationPhase::kExecute), compound.get_credentials(), file.inode,
       add_user_prefix(name), std::string(value), mode}));
   // Linux adopts a higher `after` without discarding the file's pages, and would miss the earlier
   // writes of other clients. With this one it learns of the change from its next GETATTR.

@@ -56,16 +56,17 @@ Task<Result<bool>> try_change_lock(Compound& compound, const home::PrepareLockRe
   const InodeId inode = preparation.state.inode;
   CO_ASSIGN_OR_RETURN(const home::LockTarget target, co_await compound.call_home(preparation));
   lock.owner = target.owner;
-  CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
-                      co_await compound.call_gateway(SetLockRequest{
-                          compound.make_request_id(Step::kExecute, attempt_index), inode, lock}));
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<FileLock> conflict,
+      co_await compound.call_gateway(SetLockRequest{
+          compound.make_request_id(OperationPhase::kExecute, attempt_index), inode, lock}));
   if (conflict && should_wait && !target.owner_name.empty())
     request_notification(compound, lock, {lock.session, target.owner_name});
   if (conflict) co_return make_error(report_conflict(compound, *conflict).error());
   reach_crash_point("nfs.lock_changed");
   const Result<NfsStateId> state = co_await compound.call_home(
-      home::RecordLockRequest{compound.make_request_id(Step::kSettle, attempt_index), inode,
-                              target.open_number, lock, target.owner_name, target.version});
+      home::RecordLockRequest{compound.make_request_id(OperationPhase::kSettle, attempt_index),
+                              inode, target.open_number, lock, target.owner_name, target.version});
   if (has_nfs_status(state, NfsStatus::kOldStateId)) {
     record_coverage("nfs.lock_change_overtaken");
     co_return false;
@@ -73,8 +74,8 @@ Task<Result<bool>> try_change_lock(Compound& compound, const home::PrepareLockRe
   // The open was closed meanwhile, so no state id remains with which the client could unlock.
   if (!state && find_nfs_status(state.error())) {
     lock.type = LockType::kUnlock;
-    CO_RETURN_IF_ERROR(co_await compound.call_gateway(
-        SetLockRequest{compound.make_request_id(Step::kFinish, attempt_index), inode, lock}));
+    CO_RETURN_IF_ERROR(co_await compound.call_gateway(SetLockRequest{
+        compound.make_request_id(OperationPhase::kFinish, attempt_index), inode, lock}));
   }
   CO_ASSIGN_OR_RETURN(compound.current_file->state, state);
   compound.get_output().write_values(*state);
@@ -89,10 +90,10 @@ Task<Status> undo_lock(Compound& compound, home::UndoLockRequest request) {
     return metadata::has_transient_error(result) ? make_error(result.error()) : Status();
   };
   const auto set_lock = [&](uint32_t index, const FileLock& lock) {
-    return compound.call_gateway(
-        SetLockRequest{compound.make_request_id(Step::kFinish, index), request.state.inode, lock});
+    return compound.call_gateway(SetLockRequest{
+        compound.make_request_id(OperationPhase::kFinish, index), request.state.inode, lock});
   };
-  request.id = compound.make_request_id(Step::kSettle, kMaximumLockAttemptCount);
+  request.id = compound.make_request_id(OperationPhase::kSettle, kMaximumLockAttemptCount);
   const auto changes = co_await compound.call_home(request);
   // The open is closed, or another execution has finished.
   if (!changes) co_return ignore_refusal(changes);
@@ -102,7 +103,7 @@ Task<Status> undo_lock(Compound& compound, home::UndoLockRequest request) {
     if (index == kLastIndex) break;
     CO_RETURN_IF_ERROR(ignore_refusal(co_await set_lock(index++, change)));
   }
-  request.id = compound.make_request_id(Step::kSettle, kMaximumLockAttemptCount + 1);
+  request.id = compound.make_request_id(OperationPhase::kSettle, kMaximumLockAttemptCount + 1);
   request.is_finished = true;
   const auto finished = co_await compound.call_home(request);
   if (!has_nfs_status(finished, NfsStatus::kBadStateId)) co_return ignore_refusal(finished);
@@ -121,10 +122,10 @@ Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparatio
   Result<bool> is_recorded = false;
   uint32_t index = 0;
   for (; index < kMaximumLockAttemptCount; ++index) {
-    preparation.id = compound.make_request_id(Step::kPrepare, index);
+    preparation.id = compound.make_request_id(OperationPhase::kPrepare, index);
     is_recorded = co_await try_change_lock(compound, preparation, lock, should_wait, index);
     if (has_error(is_recorded, ErrorCode::kSupersededRequest)) {
-      // Another execution has started a later attempt only if it has superseded the first step.
+      // Another execution has started a later attempt only if it has superseded the first phase.
       const Result<home::LockTarget> target = co_await compound.call_home(preparation);
       if (metadata::has_transient_error(target)) co_return make_error(target.error());
       if (!has_error(target, ErrorCode::kSupersededRequest)) break;

@@ -160,12 +160,12 @@ class OpenExecution {
       co_return make_error(NfsStatus::kInvalidArgument);
     }
     const bool truncates = changes.size == 0 && !has_verifier;
-    CreateRequest request{.id = compound_.make_request_id(Step::kPrepare),
+    CreateRequest request{.id = compound_.make_request_id(OperationPhase::kPrepare),
                           .credentials = compound_.get_credentials(),
                           .entry = std::move(entry),
                           .is_exclusive = operation_.create_mode == CreateMode::kGuarded};
     if (compound_.get_map().feature_version >= kFeatureVersion3)
-      request.open_slot = compound_.make_request_id(Step::kExecute).slot;
+      request.open_slot = compound_.make_request_id(OperationPhase::kExecute).slot;
     move_initial_attributes(changes, request);
     if (has_verifier) store_verifier(request);
     counter_before_ = co_await read_counter_before(compound_, request.entry.directory);
@@ -227,7 +227,7 @@ class OpenExecution {
   // A failure is logged too if another copy of the request may succeed, before or after this one.
   Task<Result<home::AddOpenResponse>> log_open(const Result<Attributes>& found,
                                                InodeId export_root) {
-    const RequestId id = compound_.make_request_id(Step::kExecute);
+    const RequestId id = compound_.make_request_id(OperationPhase::kExecute);
     if (found) {
       home::AddOpenRequest request{id, found->inode,
                                    hash_state_owner(compound_.get_map(), operation_.owner), mode_};
@@ -242,7 +242,8 @@ class OpenExecution {
   }
 
   Task<Status> check_share_reservations(const home::AddOpenResponse& added) {
-    home::SettleOpenRequest request{compound_.make_request_id(Step::kSettle), added};
+    home::ResolveShareCheckRequest request{compound_.make_request_id(OperationPhase::kSettle),
+                                           added};
     for (const Result<bool>& has_conflict : co_await call_home_shards(
              compound_, home::CheckShareRequest{compound_.get_client(), added.open})) {
       CO_RETURN_IF_ERROR(has_conflict);
@@ -266,7 +267,7 @@ class OpenExecution {
     record_coverage("nfs.open_undone");
     state.sequence = 0;
     const auto closed = co_await compound_.call_home(
-        home::CloseOpenRequest{compound_.make_request_id(Step::kFinish, 1), state});
+        home::CloseOpenRequest{compound_.make_request_id(OperationPhase::kFinish, 1), state});
     if (metadata::has_transient_error(closed)) co_return make_error(closed.error());
     co_return make_error(NfsStatus::kDelay);
   }

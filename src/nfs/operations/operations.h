@@ -69,8 +69,8 @@ Task<Status> execute_operation(Compound& compound, const ReadOperation& operatio
 Task<Status> execute_operation(Compound& compound, const WriteOperation& operation);
 Status execute_operation(Compound& compound, const CommitOperation& operation);
 Task<Status> execute_operation(Compound& compound, const ReadLinkOperation& operation);
-// Checks that `state` allows `share_access` to the current file. Returns the gateway's proof of
-// that, or nothing for a special state id, with which the file's mode decides.
+// Checks that `state` allows `share_access` to the current file. Returns the gateway's capability
+// of that, or nothing for a special state id, with which the file's mode decides.
 Task<Result<std::optional<OpenToken>>> authorize_state(Compound& compound, NfsStateId state,
                                                        uint32_t share_access);
 // The same for a change of the file's content. Defers the refusals of `state` and of the export.

@@ -194,7 +194,7 @@ Task<Status> execute_operation(Compound& compound, const ReclaimCompleteOperatio
     co_return Status();
   }
   CO_RETURN_IF_ERROR(co_await compound.call_home(
-      home::CompleteReclaimRequest{compound.make_request_id(Step::kExecute)}));
+      home::CompleteReclaimRequest{compound.make_request_id(OperationPhase::kExecute)}));
   compound.get_session().record_completed_reclaim();
   co_return Status();
 }

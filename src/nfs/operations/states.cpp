@@ -7,7 +7,7 @@ namespace {
 Task<Status> release_locks(Compound& compound, InodeId inode,
                            const std::vector<LockOwnerId>& owners) {
   for (uint32_t index = 0; index < owners.size(); ++index) {
-    const SetLockRequest request{compound.make_request_id(Step::kFinish, index), inode,
+    const SetLockRequest request{compound.make_request_id(OperationPhase::kFinish, index), inode,
                                  FileLock{compound.get_client(), owners[index]}};
     const auto reply = co_await compound.call_gateway(request);
     // kSupersededRequest means that an earlier execution came further.
@@ -40,7 +40,7 @@ Task<Status> execute_operation(Compound& compound, const CloseOperation& operati
 
 Task<Status> execute_operation(Compound& compound, const DowngradeOpenOperation& operation) {
   home::DowngradeOpenRequest request{
-      .id = compound.make_request_id(Step::kExecute),
+      .id = compound.make_request_id(OperationPhase::kExecute),
       .mode = {operation.share_access & ~OpenOperation::kDelegationPreferenceMask,
                operation.share_deny}};
   CO_ASSIGN_OR_RETURN(request.state, compound.resolve_file_state(operation.state));
@@ -53,7 +53,7 @@ Task<Status> execute_operation(Compound& compound, const DowngradeOpenOperation&
 Task<Status> execute_operation(Compound& compound, const FreeStateIdOperation& operation) {
   CO_ASSIGN_OR_RETURN(const NfsStateId state, compound.resolve_state(operation.state));
   CO_RETURN_IF_ERROR(co_await compound.call_home(
-      home::FreeStateRequest{compound.make_request_id(Step::kExecute), state}));
+      home::FreeStateRequest{compound.make_request_id(OperationPhase::kExecute), state}));
   co_return Status();
 }
 

@@ -35,8 +35,8 @@ class TransactionInvariantsDeathTest : public testing::Test {
 
   static constexpr InodeId kDirectory{1};
   static constexpr InodeId kFile{2};
-  ShardSteps local_;
-  ShardSteps remote_;
+  ParticipantPlan local_;
+  ParticipantPlan remote_;
   std::vector<IntentId> intents_{IntentId{{ShardId(1)}}};
 };
 

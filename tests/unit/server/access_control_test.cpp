@@ -12,7 +12,7 @@ namespace {
 TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
   const std::set<uint16_t> client_methods = {
       300, 301, 302, 303, 304, 305, 308, 309,  // Directory entries
-      307,                                     // Listing proofs
+      307,                                     // Listing capabilities
       310, 311, 312, 313, 314, 315, 316, 317,  // Attributes
       318, 319,                                // Conditional deletions
       320, 321, 322, 323, 324, 325, 326, 327,  // Content
@@ -95,15 +95,16 @@ TEST_F(AccessControlTest, NoRequestReachesAnInodeOutsideTheExport) {
 
   // In the client's view, the number of the export's root names the root of the file system.
   for (const InodeId inode : {secret_, private_, show_}) {
-    for (const Proof proof : {Proof(), worker.get_proof(frame_), worker.get_proof(kRootInode),
-                              other.get_proof(secret_)}) {
+    for (const Capability capability :
+         {Capability(), worker.get_capability(frame_), worker.get_capability(kRootInode),
+          other.get_capability(secret_)}) {
       const auto expect_refusal = [&]<typename Request>(Request request) {
-        const RequestProofs proofs{worker.host.client.get_proofs().find_session(session),
-                                   {proof, proof}};
+        const RequestCapabilities capabilities{
+            worker.host.client.get_capabilities().find_session(session), {capability, capability}};
         if constexpr (requires { request.read_request; }) {
-          request.read_request.proofs = proofs;
+          request.read_request.capabilities = capabilities;
         } else {
-          request.proofs = proofs;
+          request.capabilities = capabilities;
         }
         const auto response = worker.send_raw(request);
         ASSERT_FALSE(response.has_value()) << Request::kMethod.value;
@@ -231,16 +232,17 @@ TEST_F(AccessControlTest, RequestIdOfAnotherMethodDoesNotReplayItsReply) {
   const SessionId session = worker.session->get_id();
   const InodeId file =
       worker.run_task(worker.session->create_entry({.entry = {kRootInode, "file"}})).value().inode;
-  const RequestProofs proofs{worker.host.client.get_proofs().find_session(session),
-                             {Proof(), worker.get_proof(file)}};
+  const RequestCapabilities capabilities{
+      worker.host.client.get_capabilities().find_session(session),
+      {Capability(), worker.get_capability(file)}};
   FileLock lock{.session = session, .type = LockType::kExclusive, .last_byte = 1};
   ASSERT_TRUE(
       is_ok(worker.run_task(worker.session->call(SetLockRequest{.inode = file, .lock = lock}))));
   lock.owner = LockOwnerId(1);
   const RequestId id{session, SlotIndex(kMaximumSlotCount - 1), SequenceNumber(1)};
-  ASSERT_TRUE(worker.send_raw(SetLockRequest{id, file, lock, proofs}).value().has_value());
-  EXPECT_EQ(get_error_code(worker.send_raw(
-                CreateRequest{.id = id, .entry = {kRootInode, "new"}, .proofs = proofs})),
+  ASSERT_TRUE(worker.send_raw(SetLockRequest{id, file, lock, capabilities}).value().has_value());
+  EXPECT_EQ(get_error_code(worker.send_raw(CreateRequest{
+                .id = id, .entry = {kRootInode, "new"}, .capabilities = capabilities})),
             ErrorCode::kSupersededRequest);
 }
 
@@ -274,10 +276,10 @@ TEST_F(AccessControlTest, EveryCopyOfAMutationGetsTheSameReplyAfterItsExportHasC
   RestrictedClient worker = start_worker();
   const SessionId session = worker.session->get_id();
   const auto create_file = [&](uint32_t slot) {
-    return get_error_code(worker.send_raw(
-        CreateRequest{.id = {session, SlotIndex(slot), SequenceNumber(1)},
-                      .entry = {kRootInode, std::to_string(slot)},
-                      .proofs = {worker.host.client.get_proofs().find_session(session)}}));
+    return get_error_code(worker.send_raw(CreateRequest{
+        .id = {session, SlotIndex(slot), SequenceNumber(1)},
+        .entry = {kRootInode, std::to_string(slot)},
+        .capabilities = {worker.host.client.get_capabilities().find_session(session)}}));
   };
   ASSERT_EQ(create_file(100), std::nullopt);
   export_show(/*is_read_only=*/true, /*squashes_root=*/false);
@@ -312,20 +314,22 @@ TEST_F(AccessControlTest, CredentialNeedsAnExportForItsPathAndNetwork) {
 TEST_F(AccessControlTest, ClientCannotUseAnotherSession) {
   RestrictedClient owner = start_worker("owner", "");
   const SessionId owner_session = owner.session->get_id();
-  const Proof owner_proof = owner.host.client.get_proofs().find_session(owner_session);
+  const Capability owner_capability =
+      owner.host.client.get_capabilities().find_session(owner_session);
   const OpenToken token =
       owner.run_task(owner.session->call(OpenRequest{owner_session, {}, frame_, kAccessRead}))
           .value()
           .token;
   for (const std::string name : {"owner", "other"}) {
     RestrictedClient other = start_worker(name, "");
-    const Proof own_proof = other.host.client.get_proofs().find_session(other.session->get_id());
-    // Another credential cannot even use a stolen proof.
-    const Proof proof = name == "owner" ? own_proof : owner_proof;
+    const Capability own_capability =
+        other.host.client.get_capabilities().find_session(other.session->get_id());
+    // Another credential cannot even use a stolen capability.
+    const Capability capability = name == "owner" ? own_capability : owner_capability;
     for (const SessionId session :
          {owner_session, SessionId(owner_session.value + 1000), SessionId()}) {
       const auto expect_refusal = [&](auto request) {
-        request.proofs.session = proof;
+        request.capabilities.session = capability;
         EXPECT_EQ(get_error_code(other.send_raw(request)), ErrorCode::kUnauthenticated);
       };
       expect_refusal(CloseSessionRequest{session});
@@ -342,7 +346,7 @@ TEST_F(AccessControlTest, ClientCannotUseAnotherSession) {
   EXPECT_EQ(get_error_code(owner.send_raw(RemoveRequest{
                 .id = {owner_session, SlotIndex(kMaximumSlotCount), SequenceNumber(1)},
                 .entry = {kRootInode, "name"},
-                .proofs = {owner_proof}})),
+                .capabilities = {owner_capability}})),
             ErrorCode::kInvalidArgument);
   RestrictedClient other = start_worker("other", "");
   EXPECT_NE(owner.send_raw(CreateSessionRequest{"", 1}).value().session,

@@ -27,7 +27,7 @@ TEST_F(AccessControlTest, SessionsAndHeldInodesAreLimitedForEachCredential) {
               testing::HasSubstr("maximum of 4 sessions"));
   EXPECT_TRUE(is_ok(start_worker("other").send_raw(CreateSessionRequest())));
   ASSERT_TRUE(
-      is_ok(worker.send_raw(CloseSessionRequest{sessions[0].session, {sessions[0].proof}})));
+      is_ok(worker.send_raw(CloseSessionRequest{sessions[0].session, {sessions[0].capability}})));
   create_sessions();
   EXPECT_EQ(sessions.size(), limit);
 }

@@ -205,12 +205,13 @@ TEST_F(ExportChangeTest, ResendKeepsItsReplyAfterAnotherDirectoryIsExported) {
   const CreateRequest request{
       .id = {session, SlotIndex(100), SequenceNumber(1)},
       .entry = {shot, "new"},
-      .proofs = {worker.host.client.get_proofs().find_session(session), {worker.get_proof(shot)}}};
+      .capabilities = {worker.host.client.get_capabilities().find_session(session),
+                       {worker.get_capability(shot)}}};
   CreateRequest root_request = request;
   root_request.id.slot = SlotIndex(101);
   root_request.entry.directory = kRootInode;
   ASSERT_TRUE(is_ok(worker.run_task(worker.session->get_attributes(kRootInode))));
-  worker.host.client.get_proofs().attach_proofs(root_request);
+  worker.host.client.get_capabilities().attach_capabilities(root_request);
   const InodeId created = worker.send_raw(request).value().attributes.inode;
   const InodeId created_in_root = worker.send_raw(root_request).value().attributes.inode;
   const auto resend_request = [&](const CreateRequest& copy) {
@@ -244,7 +245,7 @@ TEST_F(ExportChangeTest, NewChangeOfTheRootRunsInTheDirectoryThatIsExportedNow) 
             ErrorCode::kNotFound);
 }
 
-TEST_F(ExportChangeTest, ListingProofGrantsOnlyTheNamesOfOneDirectoryToOneCredential) {
+TEST_F(ExportChangeTest, ListingCapabilityGrantsOnlyTheNamesOfOneDirectoryToOneCredential) {
   export_show(/*is_read_only=*/true, /*squashes_root=*/true);
   RestrictedClient worker = start_worker();
   RestrictedClient other_worker = start_worker("other");
@@ -252,12 +253,12 @@ TEST_F(ExportChangeTest, ListingProofGrantsOnlyTheNamesOfOneDirectoryToOneCreden
       worker.run_task(client::resolve_path(*worker.session, {}, "/shot")).value().inode;
   const OpenDirectoryRequest open_request{{}, kRootInode};
   ReadDirectoryRequest request{.directory = kRootInode, .with_attributes = true};
-  const Proof proof = worker.send_raw(open_request).value().listing_proof;
+  const Capability capability = worker.send_raw(open_request).value().listing_capability;
   for (const InodeId directory : {show_, shot})
     ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = directory, .mode = 0700}))));
   EXPECT_EQ(get_error_code(worker.send_raw(open_request)), ErrorCode::kAccessDenied);
   EXPECT_EQ(get_error_code(worker.send_raw(request)), ErrorCode::kAccessDenied);
-  request.listing_proof = proof;
+  request.listing_capability = capability;
   const std::vector<DirectoryEntry> entries = worker.send_raw(request).value().entries;
   ASSERT_EQ(entries.size(), 1);
   EXPECT_FALSE(entries.front().attributes.has_value());

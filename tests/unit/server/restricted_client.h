@@ -18,12 +18,14 @@ struct RestrictedClient {
   T run_task(Task<T> task) {
     return simulator.run_task(host.process.get_main_loop(), std::move(task));
   }
-  // Sends the request with the proofs that it has, and not those of the client library.
+  // Sends the request with the capabilities that it has, and not those of the client library.
   template <typename Request>
   Result<typename Request::Response> send_raw(Request request) {
     return run_task(channel.call(std::move(request), 10s));
   }
-  Proof get_proof(InodeId inode) const { return host.client.get_proofs().find_inode(inode); }
+  Capability get_capability(InodeId inode) const {
+    return host.client.get_capabilities().find_inode(inode);
+  }
 
   Simulator& simulator;
   simulation::SimulatedClient host;

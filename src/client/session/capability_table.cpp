@@ -1,25 +1,25 @@
-#include "client/session/proof_table.h"
+#include "client/session/capability_table.h"
 
 namespace reelfs::client {
 
-void ProofTable::enable_eviction(InodeLister list_used_inodes, size_t generation_size) {
+void CapabilityTable::enable_eviction(InodeLister list_used_inodes, size_t generation_size) {
   list_used_inodes_ = std::move(list_used_inodes);
   generation_size_ = generation_size;
 }
 
-Proof ProofTable::find_session(std::optional<SessionId> session) const {
+Capability CapabilityTable::find_session(std::optional<SessionId> session) const {
   const auto position = sessions_.find(session.value_or(SessionId()));
-  return position == sessions_.end() ? Proof() : position->second;
+  return position == sessions_.end() ? Capability() : position->second;
 }
 
-Proof ProofTable::find_inode(InodeId inode) const {
+Capability CapabilityTable::find_inode(InodeId inode) const {
   const auto position = inodes_.find(inode);
-  return position == inodes_.end() ? Proof() : position->second.proof;
+  return position == inodes_.end() ? Capability() : position->second.capability;
 }
 
-void ProofTable::record_inode(const Attributes& attributes) {
+void CapabilityTable::record_inode(const Attributes& attributes) {
   const bool is_new =
-      inodes_.insert_or_assign(attributes.inode, InodeEntry{attributes.proof}).second;
+      inodes_.insert_or_assign(attributes.inode, InodeEntry{attributes.capability}).second;
   if (!is_new || !list_used_inodes_ || ++insertion_count_ < generation_size_) return;
   insertion_count_ = 0;
   for (const InodeId inode : list_used_inodes_()) {

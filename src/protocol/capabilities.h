@@ -1,9 +1,9 @@
-// Finds the fields of requests and responses that proofs protect (journal/access-control.md).
+// Finds the fields of requests and responses that capabilities protect (journal/access-control.md).
 //
-// A client gets a proof with each session that it creates and, if its export is a subdirectory,
-// with the attributes of each inode. It may name only those sessions and inodes. It calls the root
-// of its export kRootInode, which needs no proof. A mutation that has one anyway runs only in the
-// directory for which it was issued.
+// A client gets a capability with each session that it creates and, if its export is a
+// subdirectory, with the attributes of each inode. It may name only those sessions and inodes. It
+// calls the root of its export kRootInode, which needs no capability. A mutation that has one
+// anyway runs only in the directory for which it was issued.
 #pragma once
 
 #include <optional>
@@ -32,27 +32,28 @@ std::optional<SessionId> find_request_session(const Request& request) {
   }
 }
 
-// Calls `visit(inode, proof)` for each inode on which `request` acts.
+// Calls `visit(inode, capability)` for each inode on which `request` acts.
 template <typename Request, typename Visitor>
 void visit_request_inodes([[maybe_unused]] Request& request, [[maybe_unused]] Visitor visit) {
   if constexpr (requires { request.read_request; })
     visit_request_inodes(request.read_request, visit);
   if constexpr (requires { request.entry; })
-    visit(request.entry.directory, request.proofs.inodes[0]);
-  if constexpr (requires { request.directory; }) visit(request.directory, request.proofs.inodes[0]);
+    visit(request.entry.directory, request.capabilities.inodes[0]);
+  if constexpr (requires { request.directory; })
+    visit(request.directory, request.capabilities.inodes[0]);
   if constexpr (requires { request.source; })
-    visit(request.source.directory, request.proofs.inodes[1]);
-  if constexpr (requires { request.inode; }) visit(request.inode, request.proofs.inodes[1]);
+    visit(request.source.directory, request.capabilities.inodes[1]);
+  if constexpr (requires { request.inode; }) visit(request.inode, request.capabilities.inodes[1]);
 }
 
-// Returns the proof with which `request` names kRootInode, or Proof().
+// Returns the capability with which `request` names kRootInode, or Capability().
 template <typename Request>
-Proof find_root_proof(const Request& request) {
-  Proof root_proof;
-  visit_request_inodes(request, [&](InodeId inode, Proof proof) {
-    if (inode == kRootInode) root_proof = proof;
+Capability find_root_capability(const Request& request) {
+  Capability root_capability;
+  visit_request_inodes(request, [&](InodeId inode, Capability capability) {
+    if (inode == kRootInode) root_capability = capability;
   });
-  return root_proof;
+  return root_capability;
 }
 
 template <typename Response>
