@@ -5,7 +5,7 @@ set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(REELFS_SANITIZERS "" CACHE STRING "Value of -fsanitize=, or empty for none")
-# Saves about 8% of the servers' CPU (journal/metadata-speed.md). Off by default, because each link
+# Saves about 8% of the servers' CPU (journal/performance/metadata-speed.md). Off by default, because each link
 # of reelfs then takes minutes of CPU. The Makefile turns it on.
 option(REELFS_LTO "Optimize the program reelfs at link time" OFF)
 
@@ -21,7 +21,7 @@ if(REELFS_SANITIZERS)
   add_link_options(-fsanitize=${REELFS_SANITIZERS})
 endif()
 if(REELFS_SANITIZERS STREQUAL "address,undefined")
-  # Halves the compile time (journal/ci-time.md). The omitted checks instrument every pointer use;
+  # Halves the compile time (journal/performance/ci-time.md). The omitted checks instrument every pointer use;
   # AddressSanitizer reports the null, dangling and out-of-bounds ones.
   add_compile_options(-fsanitize-address-outline-instrumentation
                       -fno-sanitize=alignment,function,null,object-size,vptr)

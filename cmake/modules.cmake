@@ -16,7 +16,7 @@ function(add_reelfs_module name)
 endfunction()
 
 # Splits a module that would be one translation unit into one per directory. Each unit instantiates
-# the shared templates again, so this suits only the build's critical path (journal/ci-time.md).
+# the shared templates again, so this suits only the build's critical path (journal/performance/ci-time.md).
 function(split_unity_build_by_directory target)
   if(NOT CMAKE_UNITY_BUILD_BATCH_SIZE STREQUAL "0")
     return()
@@ -36,7 +36,7 @@ function(add_reelfs_test name)
   cmake_parse_arguments(ARG "" "CORES_PER_CASE" "SOURCES;DEPENDS" ${ARGN})
   add_executable(${name} ${ARG_SOURCES})
   target_include_directories(${name} PRIVATE ${CMAKE_SOURCE_DIR}/tests)
-  # Optimizing test code takes longer than running it (journal/ci-time.md).
+  # Optimizing test code takes longer than running it (journal/performance/ci-time.md).
   if(CMAKE_UNITY_BUILD)
     target_compile_options(${name} PRIVATE -O0)
   endif()

@@ -18,7 +18,7 @@ struct StoreOptions {
   size_t writer_count = 8;
   // The file data in the queue of the device, which delays the commits of the metadata log. The
   // second applies while the backlog of chunks never empties and the log has many entries besides
-  // theirs. See journal/file-data-speed.md.
+  // theirs. See journal/performance/file-data-speed.md.
   uint64_t normal_depth_bytes = uint64_t{6} << 20;
   uint64_t contended_depth_bytes = uint64_t{512} << 10;
   size_t reader_count = 8;

@@ -8,7 +8,7 @@
 
 namespace reelfs::metadata {
 
-// See journal/directory-splits.md for the measurements behind the defaults.
+// See journal/design/directory-splits.md for the measurements behind the defaults.
 struct SplitOptions {
   // The maximum number of partitions of a directory. 1 disables splitting.
   uint32_t partition_limit = 64;

@@ -1,4 +1,5 @@
-// Finds the fields of requests and responses that capabilities protect (journal/access-control.md).
+// Finds the fields of requests and responses that capabilities protect
+// (journal/design/access-control.md).
 //
 // A client gets a capability with each session that it creates and, if its export is a
 // subdirectory, with the attributes of each inode. It may name only those sessions and inodes. It

@@ -1,4 +1,4 @@
-// Leases let a client cache what it reads and stay linearizable. See journal/leases.md.
+// Leases let a client cache what it reads and stay linearizable. See journal/design/leases.md.
 //
 // A read grants the keys that cover its result, and a key stays granted until it is recalled. The
 // holder may use all of its keys during its one lease, which it renews at one gateway. Nothing that

@@ -12,7 +12,8 @@ namespace reelfs::rpc {
 
 // Sends the requests or the responses of a connection in fewer, larger packets while packets queue
 // on its path. It holds at most the share of the calls in flight that queueing has of the round
-// trip, so it delays neither a lone call nor any call on an idle path. See journal/scaling.md.
+// trip, so it delays neither a lone call nor any call on an idle path. See
+// journal/performance/scaling.md.
 class FramePacer : public std::enable_shared_from_this<FramePacer> {
  public:
   // A shared_ptr must own the pacer, and release it before `connection` is destroyed.

@@ -10,7 +10,7 @@ class ServerConnection;
 
 // Starts handlers in batches, between which the loop sends its output and runs its timers. Without
 // the limit, a burst keeps a leader silent until it is replaced, and then does the same to its
-// successor (journal/directory-splits.md).
+// successor (journal/design/directory-splits.md).
 //
 // Methods take turns, and within a method connections do. An overload therefore delays the methods
 // that cause it, but not the rarer ones, such as the later steps of a publish or of a split.
@@ -27,7 +27,7 @@ class RequestScheduler {
 
  private:
   // A request to an overloaded lane takes about three batches, of 10 to 30 us per request. Smaller
-  // batches cost throughput (journal/metadata-speed.md).
+  // batches cost throughput (journal/performance/metadata-speed.md).
   static constexpr size_t kBatchSize = 192;
 
   void schedule_next_batch();

@@ -16,7 +16,7 @@ enum class DiskOperationKind : uint8_t { kRead, kWrite };
 
 // Derives the condition of one disk from the durations and errors of its operations. Timeouts count
 // ticks, so a paused process does not attribute the pause to its disk. Thread-safe. See
-// journal/disk-condition.md.
+// journal/design/disk-condition.md.
 class DiskMonitor {
  public:
   using Tick = StrongId<struct DiskTickTag, uint64_t>;

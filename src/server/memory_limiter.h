@@ -8,7 +8,7 @@
 namespace reelfs::server {
 
 // Keeps the resident memory of the process below a limit. The block cache and the chunk cache get
-// what all other consumers leave, so those need no accounting. See journal/memory-limit.md.
+// what all other consumers leave, so those need no accounting. See journal/design/memory-limit.md.
 class MemoryLimiter {
  public:
   MemoryLimiter(size_t limit_bytes, ProcessMemory& memory, ResizableCache& block_cache,

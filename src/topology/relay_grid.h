@@ -1,4 +1,4 @@
-// Bounds the connections of a node in a large cluster. See journal/large-clusters.md.
+// Bounds the connections of a node in a large cluster. See journal/performance/large-clusters.md.
 #pragma once
 
 #include <vector>

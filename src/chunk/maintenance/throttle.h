@@ -59,7 +59,7 @@ class Throttle {
   static constexpr uint64_t kConcurrentBytes = 4U << 20;
   // A request waits for at most one batch, so the batch's size determines the tail latency. The
   // pause is a multiple of the batch's duration, so it follows the speed and the load of the disks
-  // and the network. See journal/chunk-repair.md.
+  // and the network. See journal/design/chunk-repair.md.
   static constexpr uint64_t kYieldingConcurrentBytes = 512U << 10;
   static constexpr int kPauseFactor = 2;
   static constexpr Duration kMaximumPause = 200ms;

@@ -15,7 +15,7 @@ using LogEntryCounter = std::function<uint64_t()>;
 
 // Limits the file data in the queue of the device, behind which a commit of the metadata log waits.
 // A batch is written back in pieces before its fdatasync, so that queue does not depend on the size
-// or number of the batches. Thread-safe. See journal/file-data-speed.md.
+// or number of the batches. Thread-safe. See journal/performance/file-data-speed.md.
 class WriteBackLimiter {
  public:
   // Without `count_log_entries`, the log counts as idle.

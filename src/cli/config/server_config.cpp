@@ -32,7 +32,8 @@ ClusterId read_cluster_id(ConfigReader& reader) {
   return cluster;
 }
 
-// A fixed depth suits a node whose log has its own device; see journal/file-data-speed.md.
+// A fixed depth suits a node whose log has its own device; see
+// journal/performance/file-data-speed.md.
 void set_chunk_write_depth(chunk::ChunkOptions& chunks, size_t depth_mib) {
   const size_t depth_bytes = depth_mib << 20;
   chunks.store.normal_depth_bytes = chunks.store.contended_depth_bytes = depth_bytes;

@@ -12,7 +12,7 @@ class MetadataCache;
 
 // Refresh-ahead for the directories in which a session creates files. After one has moved, this
 // leases its new name and the absence of the old one. The session's next walk would otherwise wait
-// for two quorum reads. See journal/publish.md.
+// for two quorum reads. See journal/performance/publish.md.
 class PathRefresher {
  public:
   PathRefresher(Client& client, Route& route, MetadataCache& cache)

@@ -32,7 +32,8 @@ class WriteSender {
 // small segment is one WriteRequest. Others are uploaded concurrently and committed many at once.
 // A segment takes effect after the earlier ones that it overlaps, and after those that extend the
 // file below it, so that a sequential writer shows no hole. Its data is kept until then, so that
-// WriteRequests can replace an upload or a commit that fails. See journal/large-frames.md.
+// WriteRequests can replace an upload or a commit that fails. See
+// journal/performance/large-frames.md.
 class WriteBuffer {
  public:
   // A writer waits while this much data, or kUnstoredPieceCount pieces, is not durable on nodes.

@@ -23,7 +23,7 @@ std::optional<uint32_t> hash_mergeable_read(const ReadRequest& request);
 
 // Keeps a client's popular reads from concentrating on the lanes that lead their shards. Sent
 // straight there by every client, they would limit the cluster to the rate of those lanes. See
-// journal/hot-reads.md.
+// journal/performance/hot-reads.md.
 class HotReadDetector {
  public:
   // Counts a read whose leader is on lane `lane_index` of the cluster. If the read is popular, and

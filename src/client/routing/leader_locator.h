@@ -1,4 +1,4 @@
-// Predicts the shard and the node that serve a request. See journal/direct-routing.md.
+// Predicts the shard and the node that serve a request. See journal/performance/direct-routing.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

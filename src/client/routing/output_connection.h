@@ -9,7 +9,7 @@ namespace reelfs::client {
 
 // The one direct connection of a client that otherwise forwards. It goes to the leader of the
 // unsplit directory in which the client writes new files, and saves a hop for each of the three
-// commits of a publish. It is opened in the background. See journal/publish.md.
+// commits of a publish. It is opened in the background. See journal/performance/publish.md.
 class OutputConnection {
  public:
   OutputConnection(NodePool& nodes, const LeaderLocator& locator)

@@ -12,7 +12,8 @@
 namespace reelfs::client {
 
 // Chooses the node of a request's first attempt. A busy client sends to the lanes of the leaders.
-// Any other sends to its route's node, which forwards. See journal/mount-connections.md.
+// Any other sends to its route's node, which forwards. See
+// journal/performance/mount-connections.md.
 class RequestRouter {
  public:
   using LayoutReader = std::function<Task<Result<DirectoryLayout>>(InodeId)>;

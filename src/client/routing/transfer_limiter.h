@@ -18,7 +18,7 @@ namespace reelfs::client {
 // Limits the file data in flight on each connection. A server answers a request even after its
 // caller has cancelled it, so without a limit the hedges on a congested network displace all
 // useful traffic. A call that waits here costs nothing when it is cancelled. See
-// journal/hot-reads.md.
+// journal/performance/hot-reads.md.
 class TransferLimiter {
  public:
   static constexpr size_t kWindowBytes = size_t{8} << 20;

@@ -9,7 +9,7 @@
 namespace reelfs::controller {
 
 // Lists the nodes that callers should not wait for. The list is a hint, and moves no replica. See
-// journal/failover-stalls.md. Performs no I/O.
+// journal/performance/failover-stalls.md. Performs no I/O.
 class SilentNodeDetector {
  public:
   explicit SilentNodeDetector(Duration report_interval) : report_interval_(report_interval) {}

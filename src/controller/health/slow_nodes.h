@@ -1,5 +1,5 @@
 // Finds the nodes that work but answer slowly, so that they lead no shard. See
-// journal/slow-nodes.md.
+// journal/design/slow-nodes.md.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// The request load of shards, as the controller balances it. See journal/placement.md.
+// The request load of shards, as the controller balances it. See journal/design/placement.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// What one connection with the role kClient may do. See journal/access-control.md.
+// What one connection with the role kClient may do. See journal/design/access-control.md.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// Tells clients which nodes to read from. See journal/large-frames.md.
+// Tells clients which nodes to read from. See journal/performance/large-frames.md.
 #pragma once
 
 #include <array>

@@ -1,4 +1,5 @@
-// The steps of an UploadRequest, and of the commit of its receipt. See journal/large-frames.md.
+// The steps of an UploadRequest, and of the commit of its receipt. See
+// journal/performance/large-frames.md.
 #pragma once
 
 #include <string>

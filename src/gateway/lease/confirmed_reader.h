@@ -21,7 +21,7 @@ struct ConfirmedReadRequest {
 // A change first recalls the key of a value, or else fences the broker. A value is therefore
 // current if the broker has it, and a confirmation that starts later finds the broker unfenced.
 // That needs no clock. All lanes use the broker of lane 0, so the concurrent reads of a node share
-// one confirmation whatever their shards. See journal/nfs-reads.md.
+// one confirmation whatever their shards. See journal/performance/nfs-reads.md.
 class ConfirmedReader {
  public:
   // Registers its handler with the router's endpoint.

@@ -7,7 +7,7 @@
 
 namespace reelfs::metadata::file {
 
-// See journal/file-content.md for the reasons behind the defaults.
+// See journal/design/file-content.md for the reasons behind the defaults.
 struct Options {
   // A write that ends at or below this offset is stored in the shard, not in a chunk.
   uint32_t inline_limit = 64 << 10;

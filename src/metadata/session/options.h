@@ -7,7 +7,7 @@
 
 namespace reelfs::metadata::session {
 
-// See journal/sessions.md for the reasons behind the defaults.
+// See journal/design/sessions.md for the reasons behind the defaults.
 struct Options {
   Duration keep_alive_interval = 3s;
   // Measured from the last keep-alive, in time during which the home shard had a quorum. It exceeds

@@ -85,7 +85,7 @@ class PeerTable {
   [[nodiscard]] bool has_queued_batches() const { return !queued_nodes_.empty(); }
   // While a ReadRequest is in flight, further ones are held. At a high entry rate, AppendRequests
   // are held while either kind is in flight. A read never waits for an append, whose response waits
-  // for the disk. See journal/mount-connections.md.
+  // for the disk. See journal/performance/mount-connections.md.
   void send_batches();
   // Returns nullptr if the address of `node` is unknown.
   rpc::Channel* find_bulk_channel(NodeId node);

@@ -13,7 +13,7 @@ struct TlsSession {
 
 // Mutual TLS 1.3 with one process's credentials. The ALPN name carries the protocol version and
 // the lane. Each context has its own OpenSSL library context, because threads that share one spend
-// half of a handshake on its locks (journal/real-runtime.md).
+// half of a handshake on its locks (journal/design/real-runtime.md).
 class TlsContext {
  public:
   static Result<TlsContext> create(const TlsCredentials& credentials);

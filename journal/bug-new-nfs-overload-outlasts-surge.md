@@ -1,18 +1,0 @@
-# An overload of NFS renames outlasts its cause (partly fixed)
-
-**Found by** a later independent test of the core: 60 s after a surge of 10 s, calls still took 94 s. 0.3.0 recovered within 17 s.
-
-**Cause.** The [fix for killed requests](bug-011-killed-nfs-unlink.md) refuses a rename after 250 ms, and each attempt logged an announcement and a refusal.
-
-**First fix.** A request that has already expired is not announced. On a busy machine the script then passed in 2 of 3 runs, and in 0 of 2 without the change.
-
-**Fix for renames.** A node extends their timeout by twice the latency of a recent rename. Linux repeats a killed rename anyway, so nothing is lost by that.
-In the surge of `NfsOverloadTest.SlowRenamesAreNotRepeated`, 10 announced renames were refused instead of 496. In three simulated surges, the backlog ended 1 to 2 s earlier, and within 1 s of a build without timeouts.
-The script of the find was not run again.
-
-**Still open.** Each removal and attribute change starts with 250 ms again. A timeout that follows the latency would let a killed `unlink` apply that much later.
-`NfsAbandonedRequest.KnownIssueSlowClusterDoesNotRepeatEveryRemoval` expects the failure.
-
-A reconnection also made the server refuse a pending removal or truncation. In one simulated seed, a client with a silence timeout of 5 ms reconnected in each
-attempt of a truncation. Letting that client keep a longer timeout only hid the repetition, and was undone.
-A connection's first request is now exempt from the fence, because its resend shows that the client has not abandoned it. `NfsAbandonedRequest.ResendOnANewConnectionIsNotRefused` failed before.

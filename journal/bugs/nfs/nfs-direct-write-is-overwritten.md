@@ -1,0 +1,25 @@
+# A delayed NFS reply lowers the size after a direct write (open)
+
+**Found** while checking the type of the change attribute against the source of Linux 6.1. 0.3.0 has it too.
+
+**Symptom.** A process extends a file with two direct writes. A proxy delays the reply to another process's `stat` from between them until after the second.
+A buffered append then overwrites the second write. With `actimeo=0` it does not.
+
+**Cause.** A direct WRITE requests no attributes (`nfs4_write_need_cache_consistency_data`), so the client's change attribute does not rise. The delayed reply has a higher one,
+and `nfs_inode_attrs_cmp` lets it pass the write's barrier, because the server declares the attribute as monotonic.
+
+**Tried.** With the unordered type the script passes, as it does with NFS-Ganesha. That fix was undone, because it
+[loses data without direct I/O or reordered replies](nfs-open-keeps-old-size.md).
+
+Without delayed replies, and beside three processes that opened the file, a busy guest lost data in 316 of 1,646 rounds of direct and buffered writes with the monotonic type.
+With the unordered type it lost none of those, but 7 of 311 rounds of the other case. The retest of NFS found that declaring the type for NFSv4.1 had brought this loss there too.
+
+Two more attempts failed. Replacing older attributes with those of the last direct write still lost 1 to 5%, because Linux applies replies in any order.
+Omitting the change attribute after every direct write left old pages in a second mount of that machine.
+
+A fourth attempt, d156a68, omitted that attribute only while a direct write of the client's only open was running or was the last change. None of 14,154 rounds lost data.
+It was undone, because an independent retest found worse: Linux then also discards a newer reply that a write has overtaken. Beside a direct writer, without a fault and with `actimeo=0`,
+a locked append overwrote another machine's synced record in 159 to 173 of 200 rounds. Half of the `fstat` calls had an old mode, extended attributes stayed stale, and each cached read sent a GETATTR.
+The original loss also remained after a lock, a rename or a remote `chmod`.
+
+**Test.** `tests/known_bugs/suspects/nfs_direct_write_is_overwritten.py` expects the failure.
