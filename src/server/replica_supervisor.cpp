@@ -182,7 +182,7 @@ Task<> ReplicaSupervisor::supervise_storage() {
   }
 }
 
-// The map only raises the suspicion. The capability is a committed configuration without this
+// The map only raises the suspicion. The evidence is a committed configuration without this
 // replica.
 Task<> ReplicaSupervisor::remove_abandoned_replica(raft::GroupStatus status) {
   const ShardInfo* shard = router_.get_map().find_shard(status.shard);

@@ -11,10 +11,10 @@ namespace {
 
 // A key is granted only after one to two such windows without a change.
 constexpr Duration kStabilityWindow = 300ms;
-constexpr Duration kFirstPenalty = 500ms;
-constexpr Duration kMaximumPenalty = 8s;
-// A key that is not recalled for this long after its penalty starts again from kFirstPenalty.
-constexpr Duration kPenaltyRetention = 1s;
+constexpr Duration kFirstGrantBackoff = 500ms;
+constexpr Duration kMaximumGrantBackoff = 8s;
+// A key that is not recalled for this long after its backoff starts again from kFirstGrantBackoff.
+constexpr Duration kGrantBackoffRetention = 1s;
 constexpr size_t kMaximumGrantedKeyCount = 16384;
 // A broker may itself wait for kLeaseExpiryWait.
 constexpr Duration kRecallTimeout = kLeaseExpiryWait + 400ms;
@@ -147,7 +147,7 @@ Status LeaseTable::admit_change(const LeaseKeyList& keys) {
       has_started_recall |= start_recall(state->first, state->second);
       must_wait |= !is_bug_planted("lease.change_skips_recall");
     }
-    if (has_started_recall) add_penalty(key);
+    if (has_started_recall) extend_grant_backoff(key);
   }
   if (must_wait) return make_error(ErrorCode::kConflict);
   return {};
@@ -156,9 +156,9 @@ Status LeaseTable::admit_change(const LeaseKeyList& keys) {
 bool LeaseTable::is_changing(const LeaseKey& key) {
   const TimePoint now = get_loop().get_time();
   expire_recent_changes(now);
-  const auto penalty = penalties_.find(key);
+  const auto backoff = grant_backoffs_.find(key);
   const bool has_changed = current_changes_.contains(key) || previous_changes_.contains(key) ||
-                           (penalty != penalties_.end() && now < penalty->second.end_time);
+                           (backoff != grant_backoffs_.end() && now < backoff->second.end_time);
   return pending_change_counts_.contains(key) ||
          (has_changed && !should_force_path("lease.grant_after_change"));
 }
@@ -177,16 +177,16 @@ void LeaseTable::expire_recent_changes(TimePoint now) {
   current_changes_.clear();
   if (now >= window_end_ + kStabilityWindow) previous_changes_.clear();
   window_end_ = now + kStabilityWindow;
-  absl::erase_if(penalties_, [now](const auto& penalty) {
-    return penalty.second.end_time + kPenaltyRetention < now;
+  absl::erase_if(grant_backoffs_, [now](const auto& backoff) {
+    return backoff.second.end_time + kGrantBackoffRetention < now;
   });
 }
 
-void LeaseTable::add_penalty(const LeaseKey& key) {
-  Penalty& penalty = penalties_[key];
+void LeaseTable::extend_grant_backoff(const LeaseKey& key) {
+  GrantBackoff& backoff = grant_backoffs_[key];
   const TimePoint now = get_loop().get_time();
-  penalty.duration = std::clamp(2 * penalty.duration, kFirstPenalty, kMaximumPenalty);
-  penalty.end_time = now + penalty.duration;
+  backoff.duration = std::clamp(2 * backoff.duration, kFirstGrantBackoff, kMaximumGrantBackoff);
+  backoff.end_time = now + backoff.duration;
 }
 
 // Hits do not reach the leader, so it evicts keys in turn, whatever their use.

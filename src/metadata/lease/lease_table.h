@@ -57,7 +57,7 @@ class LeaseTable {
   };
 
   // Keeps a key that is changed now and then from being granted before each change.
-  struct Penalty {
+  struct GrantBackoff {
     Duration duration{};
     TimePoint end_time;
   };
@@ -65,7 +65,7 @@ class LeaseTable {
   [[nodiscard]] bool is_changing(const LeaseKey& key);
   [[nodiscard]] bool is_mark_used(const LeaseKey& mark, const LeaseKey* ignored_key) const;
   void expire_recent_changes(TimePoint now);
-  void add_penalty(const LeaseKey& key);
+  void extend_grant_backoff(const LeaseKey& key);
   void evict_key();
   // Returns false if the recall has already started.
   bool start_recall(const LeaseKey& key, GrantedKey& state);
@@ -84,7 +84,7 @@ class LeaseTable {
   absl::flat_hash_map<BrokerIncarnation, BrokerId> brokers_;
   // The marks of earlier leaders, until their keys are adopted. A mark is a key without its name.
   absl::btree_set<LeaseKey> inherited_marks_;
-  absl::flat_hash_map<LeaseKey, Penalty> penalties_;
+  absl::flat_hash_map<LeaseKey, GrantBackoff> grant_backoffs_;
   absl::flat_hash_map<LeaseKey, uint32_t> pending_change_counts_;
   // The keys that changed in the current and in the previous window.
   absl::flat_hash_set<LeaseKey> current_changes_;
