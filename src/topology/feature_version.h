@@ -13,8 +13,11 @@ using FeatureVersion = StrongId<struct FeatureVersionTag, uint32_t>;
 inline constexpr FeatureVersion kFeatureVersion1{1};
 // The formats of release 0.3.0.
 inline constexpr FeatureVersion kFeatureVersion2{2};
+// The formats of release 0.4.0.
 inline constexpr FeatureVersion kFeatureVersion3{3};
+// The formats of release 0.5.0.
+inline constexpr FeatureVersion kFeatureVersion4{4};
 // The highest version that this program supports.
-inline constexpr FeatureVersion kNewestFeatureVersion = kFeatureVersion3;
+inline constexpr FeatureVersion kNewestFeatureVersion = kFeatureVersion4;
 
 }  // namespace reelfs
