@@ -5,6 +5,7 @@ set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(REELFS_SANITIZERS "" CACHE STRING "Value of -fsanitize=, or empty for none")
+set(REELFS_SEPARATE_SOURCES "" CACHE STRING "Regular expression of the sources to compile alone")
 # Saves about 8% of the servers' CPU (journal/performance/metadata-speed.md). Off by default, because each link
 # of reelfs then takes minutes of CPU. The Makefile turns it on.
 option(REELFS_LTO "Optimize the program reelfs at link time" OFF)

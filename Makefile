@@ -2,8 +2,7 @@
 .PHONY: build package test test-threads fuzz lint format run stop clean build-packages test-packages release-tree
 .NOTPARALLEL:
 
-# Each module is one translation unit, which parses its headers once instead of once per file.
-CONFIGURE_OPTIONS := -DCMAKE_UNITY_BUILD=ON -DCMAKE_UNITY_BUILD_BATCH_SIZE=0 --log-level=WARNING
+CONFIGURE_OPTIONS := --log-level=WARNING
 CTEST_OPTIONS := --output-on-failure --no-tests=error --timeout 1200 --parallel $(shell nproc)
 
 build: release-tree

@@ -1,2 +1,1 @@
 add_reelfs_module(metadata DEPENDS reelfs_storage reelfs_topology reelfs_protocol reelfs_chunk)
-split_unity_build_by_directory(reelfs_metadata)
