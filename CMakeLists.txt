@@ -9,6 +9,9 @@ set(REELFS_SEPARATE_SOURCES "" CACHE STRING "Regular expression of the sources t
 # Saves about 8% of the servers' CPU (journal/performance/metadata-speed.md). Off by default, because each link
 # of reelfs then takes minutes of CPU. The Makefile turns it on.
 option(REELFS_LTO "Optimize the program reelfs at link time" OFF)
+# Saves a third of the compile time (journal/performance/ci-time.md). Off by default, because the
+# program is slower. The preset "dev" turns it on.
+option(REELFS_MINIMAL_INLINING "Inline only trivial functions" OFF)
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initializers
                     -Wno-missing-field-initializers -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=)
@@ -16,6 +19,9 @@ add_link_options(-fuse-ld=lld-19)
 if(REELFS_LTO)
   # The objects also contain machine code, which the tests and tools link.
   set(lto_options -O3 -flto=thin -ffat-lto-objects)
+endif()
+if(REELFS_MINIMAL_INLINING)
+  add_compile_options("SHELL:-mllvm -inline-threshold=20" "SHELL:-mllvm -inlinehint-threshold=20")
 endif()
 if(REELFS_SANITIZERS)
   add_compile_options(-fsanitize=${REELFS_SANITIZERS} -fno-sanitize-recover=all)
