@@ -93,7 +93,7 @@ With six nodes on four shared cores, where no lane is the limit, it gave 4,946 a
 
 ## Ten million entries
 
-[Benchmarks](../../docs/benchmarks.md#large-directories-and-moves) has the figures, from 10135bf. Loading ran at 36,000 to
+[Benchmarks](../performance/release-figures.md#large-directories-and-moves) has the figures, from 10135bf. Loading ran at 36,000 to
 42,000/s, and removal, from 64 hash ranges at once, at 11,200/s. The listing's names summed to the expected value, and
 `fsck` was clean. Listing the emptied directory took 34 to 67 ms. The big directory moved 0.24 ms slower than the empty
 one at both sizes; they had different home shards.

@@ -42,7 +42,7 @@ One thread, 9 deep, one run each at a load average of 30. The new build had less
 | Publish | 57 to 64 | 19 | 6,832, with polling | 1,476 |
 | A mount's first publish | 70 | 34 | 3,232 | 5,758 |
 
-`posix_bench --seconds 3` on a machine that ran nothing else, alternating. [Benchmarks](../../docs/benchmarks.md#against-020) has the later build.
+`posix_bench --seconds 3` on a machine that ran nothing else, alternating. [Benchmarks](../performance/release-figures.md#against-020) has the later build.
 
 | Operations/s | 0.2.0 | f8e1b3d |
 |---|---|---|

@@ -83,7 +83,7 @@ The slow-node detector, the relays, and the hedges of Raft and of chunk reads an
 
 ## Real machines
 
-[Benchmarks](../../docs/benchmarks.md#faults-and-overload) has the runs.
+[Benchmarks](release-figures.md#faults-and-overload) has the runs.
 They had the second leader change after 0.5 s. Six servers with only the changes of the first section stalled for 1,528 ms (kill), 1,891 and 1,266 (pause),
 1,441 and **2,119** (power loss), and 1,434 and 1,650 (cut off). The limit of the overloaded cluster is known only to be at least 125,000 calls/s.
 

@@ -40,7 +40,7 @@ old path, get `ENOENT`, and walk the other path, whose components the mount has 
 
 ## Faults
 
-[Benchmarks](../../docs/benchmarks.md#the-farm-on-real-mounts) has the run. Thousands of calls in each second:
+[Benchmarks](release-figures.md#the-farm-on-real-mounts) has the run. Thousands of calls in each second:
 
 | From | Seconds |
 |---|---|
@@ -56,7 +56,7 @@ old path, get `ENOENT`, and walk the other path, whose components the mount has 
 ## The second series on 48 servers
 
 Build 9e079c6 has the [kernel's name cache](../design/kernel-name-cache.md), the [shorter publish](publish.md) and the [fault fixes](farm-faults.md).
-[Benchmarks](../../docs/benchmarks.md#the-farm-on-real-mounts) has the runs. The publish p99 fell from 242 ms to 86 to 122, and the longest stall of a single
+[Benchmarks](release-figures.md#the-farm-on-real-mounts) has the runs. The publish p99 fell from 242 ms to 86 to 122, and the longest stall of a single
 fault from 7.6 s to 1.4 s. Six servers had predicted both.
 
 | p50 / p99 in the three runs | First | Second | Third |

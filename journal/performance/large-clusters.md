@@ -2,7 +2,7 @@
 
 The machines are those of [separate-machines.md](separate-machines.md): virtual, of uneven speed, with a round trip of 2 to
 3 ms through a user-space tunnel that uses their own cores. Every figure is one run unless several are listed.
-[Benchmarks](../../docs/benchmarks.md#100-million-files) has the main tables; this entry has the rest.
+[Benchmarks](release-figures.md#100-million-files) has the main tables; this entry has the rest.
 
 ## 100 million files
 
@@ -185,7 +185,7 @@ What went wrong on the way:
 
 ### On 200 machines
 
-[Benchmarks](../../docs/benchmarks.md#1000-nodes) has the figures, which precede the limit of 16 frames per paced packet. With five nodes per machine instead of eight,
+[Benchmarks](release-figures.md#1000-nodes) has the figures, which precede the limit of 16 frames per paced packet. With five nodes per machine instead of eight,
 the old build (36ffa06) did not collapse at 5,000/s, so the comparison is at 15,000/s too. One run each:
 
 | Offered | 36ffa06 | 41a64a7 |

@@ -1,7 +1,7 @@
 # Listings and renames through a mount
 
 After [names were cached in the kernel](../design/kernel-name-cache.md), listings, removals, creates and renames were slower than in 0.2.0 on saturated mounts.
-[Benchmarks](../../docs/benchmarks.md#against-020) has the rates. None of the designs below was adopted. All runs here had a load average of 24 to 67 on 32 cores.
+[Benchmarks](release-figures.md#against-020) has the rates. None of the designs below was adopted. All runs here had a load average of 24 to 67 on 32 cores.
 
 ## Requests
 

@@ -13,7 +13,7 @@ round trip.
 
 ## Side by side at 75fbd58
 
-[Benchmarks](../../docs/benchmarks.md#against-other-file-systems) has the current figures. These are three rounds on a quiet 32-core
+[Benchmarks](release-figures.md#against-other-file-systems) has the current figures. These are three rounds on a quiet 32-core
 machine, with the peers before reelfs in each, in operations per second:
 
 | | reelfs | CephFS | GlusterFS | MooseFS | Target | Verdict on the medians |

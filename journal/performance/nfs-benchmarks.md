@@ -101,7 +101,7 @@ Without it, `render` has 1.4 times NFS-Ganesha's rate, and misses the goal of 2.
 
 Alternating runs of 4 or 5 s at a load average of 22 to 47. The build is 3813117, or 73ab6f3 (a) or 33029aa (b), which had the
 cache. With 3,000 sessions, NFS-Ganesha's slowest calls take most of the run. In the
-[runs without other load](../../docs/benchmarks.md#nfs), NFS-Ganesha was twice as fast in `peak` and `hot-publish`.
+[runs without other load](release-figures.md#nfs), NFS-Ganesha was twice as fast in `peak` and `hot-publish`.
 
 | Workload | Sessions | reelfs, per second | NFS-Ganesha, per second | Ratio of medians; the goal is 2 |
 |---|---|---|---|---|

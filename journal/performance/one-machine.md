@@ -1,6 +1,6 @@
 # Runs on one machine
 
-[Benchmarks](../../docs/benchmarks.md#one-machine) has the method and the current figures. Latencies are in milliseconds.
+[Benchmarks](release-figures.md#one-machine) has the method and the current figures. Latencies are in milliseconds.
 
 ## 9b7cbf9 and d492907 against 0.2.0
 
@@ -17,7 +17,7 @@ Through the client library, the floor is no loss of throughput beyond the noise:
 | `peak --sessions 4000 --duration 6` | Operations/s | 584,833; 508,213; 615,371 | 562,725; 663,139; 352,575 | 0.96 | Met |
 | | Server CPU per operation, us | 25.3; 28.3; 24.2 | 24.9; 21.7; 37.9 | 0.98 | |
 
-Saturated mounts are from a separate comparison, of build d492907 on Linux 6.18, which alternated with 0.2.0 and [the peers](../../docs/benchmarks.md#against-other-file-systems).
+Saturated mounts are from a separate comparison, of build d492907 on Linux 6.18, which alternated with 0.2.0 and [the peers](release-figures.md#against-other-file-systems).
 These are operations per second of `posix:NAME --seconds 3`, with 8 mounts and 64 threads. **The host was busy:** the virtual CPUs waited 53, 43 and 3 s
 in the rounds of 0.2.0 and CephFS, and 23, 2 and 59 s in those of d492907 and GlusterFS. The ratio of the two quiet rounds is therefore the better estimate.
 
@@ -31,7 +31,7 @@ in the rounds of 0.2.0 and CephFS, and 23, 2 and 59 s in those of d492907 and Gl
 
 ## c457f80 against 0.2.0
 
-The commands are those of [the comparison of 9b7cbf9](../../docs/benchmarks.md#against-020), seven commits later. The virtual CPUs waited 8, 3 and 11 s
+The commands are those of [the comparison of 9b7cbf9](release-figures.md#against-020), seven commits later. The virtual CPUs waited 8, 3 and 11 s
 for the host in 85 s of 0.2.0, and 17, 4 and 6 s in 85 s of c457f80. This comparison found the loss on saturated mounts, which the request
 counts of `farm` do not show. The ranges of `move` do not overlap here, but do in the later comparison.
 
@@ -168,7 +168,7 @@ The longest call through a [failover](../../docs/nfs-failover.md#tests), without
 
 ## 9b6ee5d against 0.2.0 on a busy host
 
-These tables are of build 9b6ee5d on Linux 6.18, which alternated with 0.2.0 and [the peers](../../docs/benchmarks.md#against-other-file-systems).
+These tables are of build 9b6ee5d on Linux 6.18, which alternated with 0.2.0 and [the peers](release-figures.md#against-other-file-systems).
 **The host was very busy:** in rounds of 150 to 240 s, the virtual CPUs waited 5, 31 and 302 s with 0.2.0, and 16, 509 and 118 s with 9b6ee5d.
 One build's runs differ up to 4.7 times, so the ratio of the best runs is the better estimate, and **no verdict is confirmed by the medians**.
 [Earlier builds](one-machine.md#9b7cbf9-and-d492907-against-020) ran on a quieter host.
@@ -237,7 +237,7 @@ The `posix` workloads ran in separate rounds of 30 s, as one command with `--sec
 
 ## a2c3cf1 against 0.3.0
 
-Three alternating rounds of three commands of [the comparison with 0.3.0](../../docs/benchmarks.md#against-030). In rounds of 22 to 23 s, the virtual CPUs together waited at most 1.4 s for the host.
+Three alternating rounds of three commands of [the comparison with 0.3.0](release-figures.md#against-030). In rounds of 22 to 23 s, the virtual CPUs together waited at most 1.4 s for the host.
 
 | Figure | 0.3.0 | a2c3cf1 | Ratio of medians |
 |---|---|---|---|

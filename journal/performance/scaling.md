@@ -19,8 +19,8 @@ the time that batching and forwarding add. Machines that lose two cores to their
 | Appends | Appends wait for the packet of the next ReadIndex round. The tables measure this at every rate; it now applies from 1,500 entries/s per lane and follower. | 31fb142, 9435f00 |
 | Calls | Requests and responses are batched by the queueing delay of their connection. | abab300 |
 
-[Architecture](../../docs/architecture.md#packets) has the rules. On 48 machines the three together gave 1,165,000/s, in single seconds of a run
-that alternated variants. **They did not lower the publish p99 at 250,000/s.** [Benchmarks](../../docs/benchmarks.md#scaling) has the
+[Architecture](../../docs/internals/clients.md#packets) has the rules. On 48 machines the three together gave 1,165,000/s, in single seconds of a run
+that alternated variants. **They did not lower the publish p99 at 250,000/s.** [Benchmarks](release-figures.md#scaling) has the
 series from 6 to 48 nodes.
 
 ## The model

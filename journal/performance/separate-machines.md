@@ -1,6 +1,6 @@
 # Runs on separate machines
 
-[Benchmarks](../../docs/benchmarks.md#separate-machines) has the current figures. [The last runs](#6f7f7a8-against-54a4993)
+[Benchmarks](release-figures.md#separate-machines) has the current figures. [The last runs](#6f7f7a8-against-54a4993)
 explain them; the sections before that are in the order of the work, on older builds.
 
 ## Hardware and method
@@ -123,7 +123,7 @@ deletion in listing order uses one partition at a time. Listing, moving and dele
 
 ## Hot reads, growth and repair (2-core machines)
 
-[Benchmarks](../../docs/benchmarks.md#hot-reads-growth-and-repair) has the main figures, at ac9edb8. The others:
+[Benchmarks](release-figures.md#hot-reads-growth-and-repair) has the main figures, at ac9edb8. The others:
 
 - `hot-read` with path walks and only 8,000 sessions gave 14,300, 22,800 and 25,700 reads/s on 3, 6 and 12 nodes. That measures
   latency, 23 ms per step on 12 nodes, so it was repeated with 32,000 sessions. On 12 nodes each used 0.35 to 0.65 cores.
@@ -274,7 +274,7 @@ What did not help:
 
 ## 6f7f7a8 against 54a4993
 
-[Benchmarks](../../docs/benchmarks.md#separate-machines) has every run of set 7, except the one that wrote the frames for the fault run:
+[Benchmarks](release-figures.md#separate-machines) has every run of set 7, except the one that wrote the frames for the fault run:
 1,000 publishes/s of 2 MiB for 16 s, at 133 / 381 / 549. 54a4993 had the load generator of a7421e1.
 
 - **The publish p99 fell by 4 to 8%, which is within the noise.** The simulation's gain of about 30% assumes that every machine is equally fast.

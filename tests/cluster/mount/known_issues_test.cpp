@@ -1,4 +1,4 @@
-// Each last check is expected to fail; docs/guarantees.md describes the causes.
+// Each last check is expected to fail; docs/linux-limits.md describes the causes.
 #include <gtest/gtest-spi.h>
 #include <sys/file.h>
 #include <sys/mount.h>

@@ -259,7 +259,7 @@ void follow_blocked_moves(const path& local, const path& remote, pid_t third_dae
     create_directories(remote / directory);
   std::vector<std::function<void()>> checks;
   auto calls = list_lookup_calls();
-  // User-Mode Linux lacks this file. The mount needs it for these calls; see docs/guarantees.md.
+  // User-Mode Linux lacks this file. The mount needs it for these calls; see docs/semantics.md.
   if (!std::filesystem::exists("/proc/self/syscall")) {
     for (const char* call_name : {"open", "chdir", "realpath", "rmdir"}) calls.erase(call_name);
   }

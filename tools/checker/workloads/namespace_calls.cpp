@@ -75,7 +75,7 @@ class NamespaceCaller {
 };
 
 // The kernel refuses some renames by itself, from two lookups that are not atomic and from its own
-// view of the ancestors of a handle (docs/guarantees.md). That has no effect, so the library
+// view of the ancestors of a handle (docs/linux-limits.md). That has no effect, so the library
 // repeats the call, and the checker requires a concurrent change.
 bool may_be_refusal_by_kernel(const Call& call, const Outcome& outcome) {
   using enum ErrorCode;

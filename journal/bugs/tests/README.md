@@ -1,0 +1,12 @@
+# Bugs of tests
+
+**Invariants.** A wrong test is replaced by one that is as strict.
+
+**Rejected.** [A longer limit for one seed](simulation-orphan-backlog.md) was reverted.
+
+- [The fault `corrupt_fragments` failed on a missing segment](corruption-fault-misses-segment.md)
+- [The fault injector formatted an unmounted disk](injector-formats-unmounted-disk.md)
+- [The history recorder reported an append as pending for 33 s](recorder-follows-appends.md)
+- [A backlog of removed files failed the garbage check (no product bug)](simulation-orphan-backlog.md)
+- [The soak test could fail in its cleanup](soak-cleanup.md)
+- [A test of mapped stores could wait for the node that it had stopped](split-write-test-hangs.md)

@@ -1,0 +1,32 @@
+# Performance
+
+Profiles, rooflines and each change's own gain. The figures are those of their time; [the manual](../../docs/benchmarks.md) has the current ones.
+
+- [The baseline](baseline.md)
+- [Fitting CI into 90 minutes on two cores](ci-time.md)
+- [The floors for file data](data-floors.md)
+- [Sending to the leader against forwarding](direct-routing.md)
+- [The stalls of faults, splits and overload](failover-stalls.md)
+- [Failover storms and overload](failover-storms.md)
+- [Faults and overload under the farm](farm-faults.md)
+- [The farm on real mounts](farm.md)
+- [The speed of file data](file-data-speed.md)
+- [The packets of five voters](follower-batches.md)
+- [Hot reads: a congestion collapse, and reads that all went to the leader](hot-reads.md)
+- [Background work that follows changes](idle-load.md)
+- [100 million files and 1,000 nodes](large-clusters.md)
+- [Large frames and small writes](large-frames.md)
+- [Long runs](long-runs.md)
+- [Server CPU, and the causes of the slow seconds](metadata-cpu-and-tail.md)
+- [The tail and the lone request](metadata-latency.md)
+- [The speed of the metadata path](metadata-speed.md)
+- [The packets of 9,500 mounts: forwarding against direct connections](mount-connections.md)
+- [Listings and renames through a mount](mount-requests.md)
+- [Speed through the mount](mount-speed.md)
+- [Benchmarks and the checker over NFS](nfs-benchmarks.md)
+- [The farm over NFS: what Linux sends, and what it can reach](nfs-reads.md)
+- [Runs on one machine](one-machine.md)
+- [The latency of a publish](publish.md)
+- [The figures of releases 0.2.0 to 0.4.0](release-figures.md)
+- [Scaling from 6 to 48 nodes: fewer packets](scaling.md)
+- [Runs on separate machines](separate-machines.md)
