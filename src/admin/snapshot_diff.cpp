@@ -13,6 +13,12 @@
 namespace reelfs::admin {
 namespace {
 
+// rsync keeps an equal symbolic link or special file, and so its former hard links.
+bool can_overwrite(FileType old_type, FileType new_type) {
+  return old_type == new_type &&
+         (old_type == FileType::kRegular || old_type == FileType::kDirectory);
+}
+
 class SnapshotComparison {
  public:
   SnapshotComparison(ClusterConnection& connection, SnapshotInfo earlier, SnapshotInfo later)
@@ -32,7 +38,7 @@ class SnapshotComparison {
     for (const Status& status :
          co_await wait_for_all_with_limit(std::move(searches), kNodeCallConcurrency))
       CO_RETURN_IF_ERROR(status);
-    CO_RETURN_IF_ERROR(co_await compare_directory(kRootInode, "", /*is_new_path=*/false));
+    CO_RETURN_IF_ERROR(co_await compare_directory(kRootInode, kRootInode, ""));
     for (const auto& [inode, link_count] : unfound_link_counts_) {
       if (link_count <= 0) continue;
       changed_inodes_.insert(inode);
@@ -40,7 +46,7 @@ class SnapshotComparison {
     }
     if (lists_all_directories_) {
       diff_ = {};
-      CO_RETURN_IF_ERROR(co_await compare_directory(kRootInode, "", /*is_new_path=*/false));
+      CO_RETURN_IF_ERROR(co_await compare_directory(kRootInode, kRootInode, ""));
     }
     CO_RETURN_IF_ERROR(co_await check_snapshots());
     co_return std::move(diff_);
@@ -106,14 +112,15 @@ class SnapshotComparison {
     co_return entries;
   }
 
-  // `prefix` is empty or ends with a slash.
-  Task<Status> compare_directory(InodeId directory, std::string prefix, bool is_new_path) {
+  // `old_directory` is the one at this path in earlier_. `prefix` is empty or ends with a slash.
+  Task<Status> compare_directory(std::optional<InodeId> old_directory, InodeId directory,
+                                 std::string prefix) {
     ++diff_.listed_directory_count;
     unfound_link_counts_.erase(directory);
     Entries old_entries;
-    if (!is_new_path) {
-      CO_ASSIGN_OR_RETURN(
-          old_entries, co_await list_entries(directory, earlier_.tag, /*with_attributes=*/false));
+    if (old_directory) {
+      CO_ASSIGN_OR_RETURN(old_entries, co_await list_entries(*old_directory, earlier_.tag,
+                                                             /*with_attributes=*/false));
     }
     CO_ASSIGN_OR_RETURN(const Entries entries,
                         co_await list_entries(directory, later_.tag, /*with_attributes=*/true));
@@ -123,9 +130,13 @@ class SnapshotComparison {
     for (const auto& [name, entry] : entries) {
       const InodeId inode = get_live_inode(entry.inode);
       const auto old_entry = old_entries.extract(name);
-      const bool is_same = old_entry && get_live_inode(old_entry.mapped().inode) == inode;
+      const bool is_same = old_directory == directory && old_entry &&
+                           get_live_inode(old_entry.mapped().inode) == inode;
       const bool is_directory = entry.type == FileType::kDirectory;
-      if (old_entry && !is_same && old_entry.mapped().type != FileType::kRegular)
+      std::optional<InodeId> old_subdirectory;
+      if (old_entry && old_entry.mapped().type == FileType::kDirectory)
+        old_subdirectory = get_live_inode(old_entry.mapped().inode);
+      if (old_entry && !is_same && !can_overwrite(old_entry.mapped().type, entry.type))
         diff_.removed_paths.push_back(prefix + name);
       if (!is_same || changed_inodes_.contains(inode) || (is_changed_root && !is_directory)) {
         diff_.changed_paths.push_back(prefix + name);
@@ -133,7 +144,8 @@ class SnapshotComparison {
       }
       if (is_directory &&
           (!is_same || lists_all_directories_ || selected_inodes_.contains(inode))) {
-        CO_RETURN_IF_ERROR(co_await compare_directory(inode, prefix + name + "/", !is_same));
+        CO_RETURN_IF_ERROR(
+            co_await compare_directory(old_subdirectory, inode, prefix + name + "/"));
       }
     }
     for (const auto& [name, entry] : old_entries) diff_.removed_paths.push_back(prefix + name);

@@ -12,8 +12,8 @@ struct SnapshotDiff {
   // New or changed in the later snapshot. Includes everything below a directory that was moved,
   // and all links of each listed file. The root is the empty path, and comes with its files.
   std::vector<std::string> changed_paths;
-  // Absent from the later snapshot, or replaced there and not a regular file. Their entries are not
-  // listed.
+  // Absent from the later snapshot, or replaced there, unless a regular file or a directory
+  // replaces its own type. Their entries are not listed.
   std::vector<std::string> removed_paths;
   uint64_t listed_directory_count = 0;
 };

@@ -4,9 +4,19 @@
 namespace reelfs::cluster_test {
 namespace {
 
-using SnapshotBackupTest = ClusterFixture;
+class SnapshotBackupTest : public ClusterFixture {
+ protected:
+  // Stores the documented script as `update-backup FROM TO`, with the paths of this test.
+  [[nodiscard]] testing::AssertionResult extract_documented_script() {
+    return run_script(R"sh(
+      sed -n '/^set -eo pipefail/,/^```/p' "$SOURCE_DIRECTORY/docs/snapshots.md" |
+        sed -e '$d; s/monday/$1/g; s/tuesday/$2/g' -e "s| /| $PWD/|g; s|client.toml|$PWD/cluster/&|" >update-backup
+      grep -q rsync update-backup
+    )sh");
+  }
+};
 
-TEST_F(SnapshotBackupTest, DiffBringsACopyUpToDate) {
+TEST_F(SnapshotBackupTest, ScriptOfThePreviousReleaseUpdatesACopy) {
   ASSERT_TRUE(start_cluster(3));
   ASSERT_TRUE(mount_through_node(0, "studio"));
   EXPECT_TRUE(run_script(R"sh(
@@ -63,6 +73,7 @@ TEST_F(SnapshotBackupTest, RestoreIncludesRealEntriesWithTheReservedName) {
 }
 
 TEST_F(SnapshotBackupTest, CopyHasTheHardLinksHolesAndAttributes) {
+  ASSERT_TRUE(extract_documented_script());
   ASSERT_TRUE(start_cluster(3));
   ASSERT_TRUE(mount_through_node(0, "studio"));
   EXPECT_TRUE(run_script(R"sh(
@@ -71,9 +82,7 @@ TEST_F(SnapshotBackupTest, CopyHasTheHardLinksHolesAndAttributes) {
     describe_tree() { (cd "$1" && find . -printf '%p %M %T@\n' ! -type d -printf '%p %n %s\n' | sort); }
     update_backup() {
       reelfs snapshot create "${config[@]}" --name "$2"
-      diff=(reelfs snapshot diff "${config[@]}" --from "$1" --to "$2" --null)
-      "${diff[@]}" --removed | (cd backup && xargs -0 rm -rf)
-      "${diff[@]}" | rsync -aHSX --modify-window=-1 --ignore-times --from0 --files-from=- "studio/.snapshot/$2" backup
+      bash update-backup "$1" "$2"
       diff <(describe_tree "studio/.snapshot/$2") <(describe_tree backup)
     }
     mkdir -p studio/{wip/shot,final,library}
@@ -96,6 +105,48 @@ TEST_F(SnapshotBackupTest, CopyHasTheHardLinksHolesAndAttributes) {
     mkfifo studio/library/pipe
     update_backup restricted replaced
     if reelfs snapshot diff "${config[@]}" --from initial --to moved >/dev/full; then exit 1; fi
+  )sh"));
+}
+
+TEST_F(SnapshotBackupTest, InterruptedUpdateKeepsEveryFileThatBothSnapshotsHave) {
+  ASSERT_TRUE(extract_documented_script());
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(mount_through_node(0, "studio"));
+  EXPECT_TRUE(run_script(R"sh(
+    set -eo pipefail
+    names=(moved current next linked show/left show/right)
+    for name in "${names[@]}"; do mkdir -p "studio/$name" && echo "$name" >"studio/$name/frame"; done
+    echo scene >studio/scene
+    echo notes >studio/notes
+    touch studio/current/obsolete
+    ln -s current studio/latest
+    setfattr -n user.state -v open studio/show
+    reelfs snapshot create --config cluster/client.toml --name monday
+    (
+      cd studio
+      mv moved show
+      mv current previous && mv next current
+      mv linked target && ln -s target linked
+      mv show/{left,swapped} && mv show/{right,left} && mv show/{swapped,right}
+      mv scene scene.old && echo other >scene && touch --reference scene.old scene
+      mv notes text && mkdir notes && mv text notes
+      ln -sfn previous latest
+      setfattr -x user.state show
+    )
+    reelfs snapshot create --config cluster/client.toml --name tuesday
+    for line_count in $(seq "$(wc -l <update-backup)"); do
+      rm -rf backup
+      rsync -aHSX studio/.snapshot/monday/ backup
+      bash <(head -n "$line_count" update-backup) monday tuesday
+      for content in "${names[@]}" scene notes; do
+        grep -rqx "$content" backup || { echo "$content is missing after line $line_count" && exit 1; }
+      done
+      ls backup/{current,show/left,show/right}/frame >/dev/null
+      bash update-backup monday tuesday
+      rsync -aHXinc --delete studio/.snapshot/tuesday/ backup | diff /dev/null -
+    done
+    reelfs snapshot create --config cluster/client.toml --name unchanged
+    bash update-backup tuesday unchanged
   )sh"));
 }
 
