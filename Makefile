@@ -3,7 +3,6 @@
 .NOTPARALLEL:
 
 CONFIGURE_OPTIONS := --log-level=WARNING
-CTEST_OPTIONS := --output-on-failure --no-tests=error --timeout 1200 --parallel $(shell nproc)
 
 build: release-tree
 	cmake --build build/release --target reelfs
@@ -11,12 +10,9 @@ build: release-tree
 package: build
 	scripts/package build/release/reelfs build
 
-test: lint
-	cmake --build build/release
-	ctest --test-dir build/release $(CTEST_OPTIONS)
+test: test-packages release-tree
 	cmake --preset address $(CONFIGURE_OPTIONS) >/dev/null
-	cmake --build build/address
-	ctest --test-dir build/address $(CTEST_OPTIONS)
+	scripts/test
 
 FUZZ_SECONDS ?= 600
 fuzz: test-packages

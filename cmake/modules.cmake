@@ -1,3 +1,8 @@
+# `make test` runs the tests of two builds in one CTest process.
+if(REELFS_SANITIZERS)
+  set(test_name_prefix sanitized/)
+endif()
+
 # Defines the library reelfs_<name> from the sources below the current directory, and the test
 # executable <name>_test from the sources below tests/unit/<name>.
 function(add_reelfs_module name)
@@ -34,6 +39,7 @@ endfunction()
 
 # Defines a GoogleTest executable in the build directory's tests/ and registers it with CTest.
 # With CORES_PER_CASE, CTest runs each test case separately and reserves that many cores for it.
+# Otherwise it divides the cases among four processes.
 function(add_reelfs_test name)
   cmake_parse_arguments(ARG "" "CORES_PER_CASE" "SOURCES;DEPENDS" ${ARGN})
   add_executable(${name} ${ARG_SOURCES})
@@ -46,8 +52,16 @@ function(add_reelfs_test name)
   if(ARG_CORES_PER_CASE)
     include(GoogleTest)
     gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                         TEST_PREFIX "${test_name_prefix}"
                          PROPERTIES PROCESSORS ${ARG_CORES_PER_CASE})
   else()
-    add_test(NAME ${name} COMMAND ${name} --gtest_brief=1)
+    foreach(shard_index RANGE 3)
+      set(test_name ${test_name_prefix}${name}/${shard_index})
+      # The network namespace keeps concurrent tests from choosing the same port.
+      add_test(NAME ${test_name} COMMAND unshare --net sh -c "ip link set lo up && exec \"$@\"" sh
+                                         $<TARGET_FILE:${name}> --gtest_brief=1)
+      set_tests_properties(${test_name} PROPERTIES
+        ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard_index}")
+    endforeach()
   endif()
 endfunction()

@@ -15,9 +15,10 @@ set_target_properties(reelfs_simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAK
 add_reelfs_test(simulation_test SOURCES scenario_test.cpp DEPENDS reelfs_simulation)
 # The search for failing seeds is too slow under a sanitizer.
 if(NOT REELFS_SANITIZERS)
-  add_reelfs_test(planted_bug_test SOURCES planted_bug_test.cpp DEPENDS reelfs_simulation)
+  add_reelfs_test(planted_bug_test CORES_PER_CASE 2 SOURCES planted_bug_test.cpp
+    DEPENDS reelfs_simulation)
 endif()
-add_test(NAME simulation_seeds COMMAND reelfs_simulate --seed 1 --seed-count 24)
+add_test(NAME ${test_name_prefix}simulation_seeds COMMAND reelfs_simulate --seed 1 --seed-count 24)
 
 file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cpp)
 add_reelfs_test(scripted_scenario_test CORES_PER_CASE 1 SOURCES ${scenario_sources}

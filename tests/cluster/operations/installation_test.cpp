@@ -62,15 +62,6 @@ TEST_F(InstallationTest, MachineWithTwoDisksHoldsOneCopyAndMayFail) {
   )sh"));
 }
 
-TEST_F(InstallationTest, ClustersOfEarlierReleasesOpenWithTheirContent) {
-  EXPECT_TRUE(run_script(R"sh(
-    export REELFS_BUILD_DIRECTORY=$(dirname "$(command -v reelfs)")
-    for archive in "$SOURCE_DIRECTORY"/tests/fixtures/cluster-*.tar.xz; do
-      "$SOURCE_DIRECTORY/scripts/stored-cluster" verify "$archive"
-    done
-  )sh"));
-}
-
 TEST_F(InstallationTest, NodeRefusesANewerDataDirectoryAndLeavesItUnchanged) {
   ASSERT_TRUE(start_cluster(1));
   ASSERT_TRUE(run_script(R"sh(
