@@ -31,6 +31,7 @@ struct WriteTargetState {
   size_t overdue_call_count = 0;
   TimePoint avoidance_end_time = TimePoint::min();
   TimePoint full_end_time = TimePoint::min();
+  bool has_last_write_failed = false;
 };
 
 // The failures that one write has met, which it remembers for longer than the avoidance period.

@@ -30,13 +30,14 @@ Task<std::shared_ptr<WriteAttempt>> GroupWriter::write_to_group(ChunkReference c
   attempt->chunk = chunk;
   for (const StorageTarget target : list_member_targets(peers_.get_map(), chunk.group)) {
     attempt->members.push_back(
-        {target, Outcome::kPending, selector_.is_responsive(target, exclusions)});
+        {target, Outcome::kUnsent, selector_.is_responsive(target, exclusions)});
   }
+  size_t working_count = 0;
   for (size_t index = 0; index < attempt->members.size(); ++index) {
     WriteAttempt::Member& member = attempt->members[index];
+    const WriteTargetState& state = selector_.get_state(member.target);
     if (!peers_.get_data_channel(member.target.node).is_healthy() ||
-        selector_.get_state(member.target).outstanding_bytes >
-            kLagLimitFactor * options_.outstanding_write_bytes) {
+        state.outstanding_bytes > kLagLimitFactor * options_.outstanding_write_bytes) {
       member.outcome = Outcome::kFailed;
       continue;
     }
@@ -45,11 +46,36 @@ Task<std::shared_ptr<WriteAttempt>> GroupWriter::write_to_group(ChunkReference c
                       .data = contents[is_stripe(chunk) ? index : 0],
                       .disk = member.target.disk,
                       .member_disks = group.member_disks};
-    background_calls_.spawn_task(call_member(attempt, index));
+    if (!state.has_last_write_failed) ++working_count;
   }
-  co_await wait_for_members(*attempt, quorum);
+  if (working_count >= get_majority(attempt->members.size()) ||
+      co_await probe_failed_members(attempt)) {
+    for (size_t index = 0; index < attempt->members.size(); ++index) start_call(attempt, index);
+    co_await wait_for_members(*attempt, quorum);
+  }
   finish_attempt(*attempt, exclusions);
   co_return attempt;
+}
+
+Task<bool> GroupWriter::probe_failed_members(std::shared_ptr<WriteAttempt> attempt) {
+  record_coverage("chunk.failed_members_probed");
+  for (size_t index = 0; index < attempt->members.size(); ++index) {
+    if (selector_.get_state(attempt->members[index].target).has_last_write_failed)
+      start_call(attempt, index);
+  }
+  while (attempt->count_members(Outcome::kStored) + attempt->count_members(Outcome::kUnsent) <
+         get_majority(attempt->members.size())) {
+    if (attempt->count_members(Outcome::kPending) == 0) co_return false;
+    co_await attempt->progress.wait();
+  }
+  co_return true;
+}
+
+void GroupWriter::start_call(const std::shared_ptr<WriteAttempt>& attempt, size_t member_index) {
+  Outcome& outcome = attempt->members[member_index].outcome;
+  if (outcome != Outcome::kUnsent) return;
+  outcome = Outcome::kPending;
+  background_calls_.spawn_task(call_member(attempt, member_index));
 }
 
 bool GroupWriter::is_durable(const WriteAttempt& attempt, bool counts_pending_members) const {
@@ -110,6 +136,7 @@ Task<> GroupWriter::call_member(std::shared_ptr<WriteAttempt> attempt, size_t me
   Result<uint64_t> available_bytes = co_await member_writer_.write_chunk(
       {chunk, member.target}, [&member] { return member.request; });
   state.outstanding_bytes -= size;
+  state.has_last_write_failed = !available_bytes.has_value();
   if (attempt->is_finished) --state.overdue_call_count;
 
   const TimePoint avoidance_end_time = get_loop().get_time() + options_.avoidance_period;
@@ -134,7 +161,7 @@ void GroupWriter::finish_attempt(WriteAttempt& attempt, WriteExclusions& exclusi
   attempt.is_finished = true;
   for (WriteAttempt::Member& member : attempt.members) {
     member.request.reset();
-    if (member.outcome == Outcome::kStored) continue;
+    if (member.outcome == Outcome::kStored || member.outcome == Outcome::kUnsent) continue;
     if (member.outcome == Outcome::kPending) {
       record_coverage("chunk.slow_member");
       ++selector_.get_state(member.target).overdue_call_count;

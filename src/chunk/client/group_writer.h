@@ -13,11 +13,11 @@ namespace reelfs::chunk {
 
 // The write of one chunk or stripe to one group. Its calls continue after the writer stops waiting.
 struct WriteAttempt {
-  enum class Outcome : uint8_t { kPending, kStored, kFailed, kFull };
+  enum class Outcome : uint8_t { kUnsent, kPending, kStored, kFailed, kFull };
 
   struct Member {
     StorageTarget target;
-    Outcome outcome = Outcome::kPending;
+    Outcome outcome = Outcome::kUnsent;
     // Members that were already slow are awaited only while the chunk is not durable.
     bool is_responsive = true;
     // Released when the writer stops waiting.
@@ -59,6 +59,10 @@ class GroupWriter {
  private:
   [[nodiscard]] bool is_durable(const WriteAttempt& attempt,
                                 bool counts_pending_members = false) const;
+  // Writes to the members whose last write failed, if a majority needs any of them. Returns whether
+  // the other members can then complete one. Otherwise each retry would leave a copy on those.
+  Task<bool> probe_failed_members(std::shared_ptr<WriteAttempt> attempt);
+  void start_call(const std::shared_ptr<WriteAttempt>& attempt, size_t member_index);
   Task<> wait_for_members(WriteAttempt& attempt, WriteQuorum quorum);
   Task<> call_member(std::shared_ptr<WriteAttempt> attempt, size_t member_index);
   void finish_attempt(WriteAttempt& attempt, WriteExclusions& exclusions);

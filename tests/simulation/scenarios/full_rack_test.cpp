@@ -29,14 +29,17 @@ class FullRackTest : public HandoverFixture {
       simulator_.run_for(interval);
     }
   }
-  // Requires that no data disk of node 0 accepts writes.
-  void expect_majority_writes() {
-    // The metadata disks keep their last quarter, and so take no file data.
+  // The metadata disks keep their last quarter, and so take no file data.
+  void close_flash_groups() {
     SimulatedDisk& flash = get_host(0).get_data_disk();
     ASSERT_TRUE(
         flash.open_file("filler", OpenMode::kCreateIfMissing).value()->set_size(160 * kMebibyte));
     flash.set_capacity(200 * kMebibyte);
     simulator_.run_for(60s);
+  }
+  // Requires that no data disk of node 0 accepts writes.
+  void expect_majority_writes() {
+    ASSERT_NO_FATAL_FAILURE(close_flash_groups());
     ASSERT_NO_FATAL_FAILURE(publish_files(kFileCount));
     EXPECT_GE(get_coverage("chunk.majority_write"), kFileCount);
   }
@@ -100,6 +103,24 @@ TEST_F(FullRackTest, KnownIssueTwoFailedDisksBesideAFullDiskCauseNoSpaceError) {
   simulator_.run_for(15s);
   const Result<InodeId> result = run_client(publish_file("/empty", 0));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ok(result)), "the cluster has 0 bytes available");
+}
+
+TEST_F(FullRackTest, WriteThatWaitsForAMajorityDoesNotFillTheLastDisk) {
+  start_with_files(make_disk_options(3, 1, 60min));
+  ASSERT_NO_FATAL_FAILURE(close_flash_groups());
+  for (const uint32_t node : {1, 2}) get_disk(node).set_offline(true);
+  const uint64_t used_bytes = get_disk(0).get_used_bytes();
+  const auto write =
+      start_on_loop(client_->process.get_main_loop(), publish_file("/new", kMebibyte / 8));
+  simulator_.run_for(20s);
+  EXPECT_FALSE(write.is_ready());
+  EXPECT_LT(get_disk(0).get_used_bytes() - used_bytes, kMebibyte);
+  for (const uint32_t node : {1, 2}) {
+    get_disk(node).set_offline(false);
+    cluster_->reload_node(NodeId(node));
+  }
+  EXPECT_TRUE(is_ok(simulator_.run_task(write.get_value())));
+  expect_recovery();
 }
 
 TEST_F(FullRackTest, RestartBesideAFullDiskDoesNotStopWrites) {
