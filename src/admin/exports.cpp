@@ -88,31 +88,10 @@ Task<Status> change_exports(ClusterConnection& connection,
   co_return co_await wait_for_map_enforcement(connection, version);
 }
 
-// An older controller replaces only an export with the same path and the same list of networks.
-Status check_replacement_is_supported(const ClusterMap& map, const Export& added) {
-  if (map.feature_version >= kFeatureVersion3) return {};
-  for (const Export& entry : map.exports) {
-    if ((entry.path == added.path && entry.networks == added.networks) ||
-        list_replaced_networks(entry, added).empty()) {
-      continue;
-    }
-    return make_error(ErrorCode::kNotSupported,
-                      "the export {} has one of these networks; until every node is upgraded, "
-                      "repeat its path and its networks in their order, or remove it first",
-                      entry.path);
-  }
-  return {};
-}
-
 }  // namespace
 
 Task<Status> add_export(ClusterConnection& connection, Export added) {
-  if (added.resolves_groups && connection.get_map().feature_version < kFeatureVersion2) {
-    co_return make_error(ErrorCode::kNotSupported,
-                         "resolving groups requires feature version 2; upgrade every node first");
-  }
   CO_ASSIGN_OR_RETURN(added.root, co_await select_export_root(connection, added));
-  CO_RETURN_IF_ERROR(check_replacement_is_supported(connection.get_map(), added));
   co_return co_await change_exports(connection,
                                     controller::ChangeExportsRequest{.added = std::move(added)});
 }

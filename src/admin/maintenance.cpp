@@ -184,8 +184,6 @@ Task<Status> advance_merge(ClusterConnection& connection, NodeId target) {
   const NodeInfo* target_info = status.map->find_node(target);
   if (target_info == nullptr || target_info->state == NodeState::kRemoved)
     co_return make_error(ErrorCode::kNotFound, "node {} does not exist", target);
-  if (status.map->feature_version < kFeatureVersion2)
-    co_return make_error(ErrorCode::kNotSupported, "restart every node with this release first");
   const Result<controller::NodeStatus>& answer = status.nodes[target.value];
   if (!answer) co_return make_error(ErrorCode::kNotEmpty, "node {} does not answer", target);
   if (std::ranges::none_of(answer->data_disks,
@@ -332,9 +330,8 @@ Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
   const auto other_plans = std::ranges::partition(
       plans, [](const RecoveryPlan& plan) { return plan.shard == kControllerShard; });
   if (other_plans.empty()) return plans;
-  other_plans.front().clears_client_caches = status.map->feature_version >= kFeatureVersion2;
-  if (status.map->feature_version >= kFeatureVersion3)
-    other_plans.front().lost_shards = list_lost_shards(status, lost_nodes);
+  other_plans.front().clears_client_caches = true;
+  other_plans.front().lost_shards = list_lost_shards(status, lost_nodes);
   return plans;
 }
 

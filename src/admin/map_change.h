@@ -27,20 +27,11 @@ Task<Result<typename Request::Response>> send_command(ClusterConnection& connect
   const TimePoint deadline = get_loop().get_time() + timeout;
   while (true) {
     if constexpr (requires { request.command; }) {
-      if (connection.get_map().feature_version >= kFeatureVersion3) {
-        CO_ASSIGN_OR_RETURN(request.command,
-                            co_await router.call_leader(
-                                kControllerShard, controller::IssueCommandIdRequest(), timeout));
-      }
+      CO_ASSIGN_OR_RETURN(request.command,
+                          co_await router.call_leader(
+                              kControllerShard, controller::IssueCommandIdRequest(), timeout));
     }
     auto response = co_await router.call_leader(kControllerShard, request, timeout);
-    if constexpr (requires { request.accepts_data_loss; }) {
-      if (request.accepts_data_loss && has_error(response, ErrorCode::kCorruptData)) {
-        co_return make_error(ErrorCode::kNotSupported,
-                             "the controller's leader runs a release without --accept-data-loss; "
-                             "upgrade the running nodes first");
-      }
-    }
     if (!has_error(response, ErrorCode::kSupersededRequest) || get_loop().get_time() >= deadline)
       co_return response;
   }

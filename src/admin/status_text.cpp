@@ -71,7 +71,6 @@ std::string format_group_summary(const ClusterStatus& status) {
 }
 
 std::string format_scrub_summary(const ClusterStatus& status) {
-  if (status.map->feature_version < kFeatureVersion2) return "unknown until every node is upgraded";
   const chunk::ScrubStatus scrub = status.find_oldest_scrub();
   const double day_count =
       std::chrono::duration<double, std::chrono::days::period>(scrub.age).count();

@@ -9,7 +9,6 @@
 
 namespace reelfs::chunk {
 
-// From feature version 3.
 struct ListReadableBlocksRequest {
   static constexpr MethodId kMethod{217};
   // The indexes of the blocks of kBlockSize bytes that a read returns. Empty for a missing chunk.

@@ -111,7 +111,6 @@ struct ChunkMaintenance::Components {
   Task<> poll_digests_forever() {
     while (true) {
       co_await sleep_for(options.repair_period);
-      if (peers.get_map().feature_version < kFeatureVersion2) continue;
       GroupsByDisk groups_by_disk =
           co_await find_differing_groups(peers, stores, options.call_timeout);
       for (auto& [index, groups] : groups_by_disk) {

@@ -196,8 +196,7 @@ Task<Result<std::vector<uint32_t>>> ChunkService::list_readable_blocks(
 Task<Result<ChunkUsage>> ChunkService::get_usage(GetChunkUsageRequest request) {
   CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
   ChunkUsage usage = store->get_usage();
-  if (map_holder_.get_map().feature_version >= kFeatureVersion3)
-    usage.has_unread_range = store->has_unread_range();
+  usage.has_unread_range = store->has_unread_range();
   co_return usage;
 }
 

@@ -17,7 +17,7 @@ struct ChunkUsage {
   uint64_t segment_bytes = 0;
   uint64_t live_bytes = 0;
   uint64_t chunk_count = 0;
-  // See ChunkStore::has_unread_range. From feature version 3, so ChunkStore leaves it unset.
+  // See ChunkStore::has_unread_range. ChunkStore leaves it unset.
   bool has_unread_range = false;
 
   // The garbage that compaction is certain to free on a disk that is low on space.

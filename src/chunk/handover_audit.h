@@ -9,8 +9,7 @@
 namespace reelfs::chunk {
 
 // Scans the blocks of every shard, and returns those of `handovers` whose successor has every chunk
-// that a file or a snapshot refers to. Returns none if a shard does not answer, as one whose leader
-// lacks feature version 3.
+// that a file or a snapshot refers to. Returns none if a shard does not answer.
 Task<std::set<Handover>> audit_handovers(ShardRouter& router, std::shared_ptr<const ClusterMap> map,
                                          std::set<Handover> handovers);
 

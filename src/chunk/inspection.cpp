@@ -256,7 +256,6 @@ Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(rpc::Endpoint& en
                                                                std::vector<ChunkReference> chunks,
                                                                Duration timeout,
                                                                Duration maximum_scrub_age) {
-  if (map.feature_version < kFeatureVersion2) maximum_scrub_age = {};
   std::vector<std::vector<CopyReport>> reports(chunks.size());
   CopyChecks checks_by_target;
   for (size_t index = 0; index < chunks.size(); ++index) {
@@ -301,7 +300,6 @@ Task<std::vector<std::vector<CopyReport>>> verify_chunk_copies(rpc::Endpoint& en
 
 Task<bool> has_lost_block(rpc::Endpoint& endpoint, std::shared_ptr<const ClusterMap> map,
                           std::vector<ChunkSlice> slices, std::vector<CopyReport> reports) {
-  if (map->feature_version < kFeatureVersion3) co_return false;
   const ChunkReference chunk = slices.front().chunk;
   // One element per fragment, or one for all copies.
   std::vector<std::set<uint32_t>> unreadable_blocks(is_stripe(chunk) ? reports.size() : 1);

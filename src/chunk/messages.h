@@ -1,6 +1,5 @@
 // The RPC methods of chunk servers. `disk` selects the receiver's store; a request for a disk that
-// does not serve fails with kUnavailable. Disks other than kMetadataDisk are from feature
-// version 2.
+// does not serve fails with kUnavailable.
 #pragma once
 
 #include <cstdint>
@@ -45,7 +44,7 @@ struct WriteProgress {
   uint64_t finished_count = 0;
 };
 
-// Sent while a WriteChunkRequest is late. From feature version 3.
+// Sent while a WriteChunkRequest is late.
 struct GetWriteProgressRequest {
   static constexpr MethodId kMethod{216};
   using Response = WriteProgress;
@@ -105,7 +104,7 @@ struct BucketComparison {
   std::vector<ChunkReference> chunks;
 };
 
-// Fails with kOutOfRange if the bucket has kMaximumListLength chunks. From feature version 2.
+// Fails with kOutOfRange if the bucket has kMaximumListLength chunks.
 struct CompareBucketRequest {
   static constexpr MethodId kMethod{210};
   using Response = BucketComparison;
@@ -144,7 +143,7 @@ struct VerifyChunksRequest {
   std::vector<ChunkReference> chunks;
   DiskIndex disk;
   // If the disk's ScrubStatus::age is below this, only the chunks of suspect segments are read, and
-  // the others are looked up in the index. From feature version 2.
+  // the others are looked up in the index.
   Duration maximum_scrub_age{};
 };
 

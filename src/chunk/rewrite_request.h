@@ -17,7 +17,7 @@ inline LaneIndex get_rewrite_lane(const ClusterMap& map) {
 }
 
 // Stores the concatenation of `slices`, at most kMaximumStripeSize bytes, durably on all members of
-// groups of `storage_class`. A stripe has passed a trial decode. From feature version 2.
+// groups of `storage_class`. A stripe has passed a trial decode.
 struct RewriteChunksRequest {
   static constexpr MethodId kMethod{230};
   // The new chunks, in order.

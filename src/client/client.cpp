@@ -113,10 +113,9 @@ Task<Status> Client::fetch_node_directory(std::optional<Duration> timeout) {
       !directory.leader_indexes.empty()) {
     router_.set_directory(directory);
   }
-  // All features come with one feature version, which never decreases.
-  if (!features_.has_wide_times) {
+  if (upload_size_ == 0) {
     const auto features = co_await call(own_route_, GetClusterFeaturesRequest(), timeout);
-    if (features && features->has_wide_times) features_ = *features;
+    if (features) set_upload_size(features->upload_size);
   }
   co_return Status();
 }

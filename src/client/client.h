@@ -51,9 +51,12 @@ class Client {
   }
 
   [[nodiscard]] const ClientOptions& get_options() const { return options_; }
-  [[nodiscard]] const ClusterFeatures& get_features() const { return features_; }
   [[nodiscard]] NodePool& get_nodes() { return nodes_; }
-  void set_upload_size(uint32_t upload_size) { features_.upload_size = upload_size; }
+  // See ClusterFeatures::upload_size.
+  [[nodiscard]] uint32_t get_upload_size() const {
+    return upload_size_ != 0 ? upload_size_ : kMaximumTransferSize;
+  }
+  void set_upload_size(uint32_t upload_size) { upload_size_ = upload_size; }
   [[nodiscard]] RequestRouter& get_router() { return router_; }
   [[nodiscard]] CapabilityTable& get_capabilities() { return *capabilities_; }
   [[nodiscard]] MemoryBudget& get_write_budget() { return write_budget_; }
@@ -87,7 +90,8 @@ class Client {
   FailoverState failover_;
   Route own_route_;
   bool has_node_directory_ = false;
-  ClusterFeatures features_;
+  // 0 until a node has reported it.
+  uint32_t upload_size_ = 0;
   absl::flat_hash_map<LeaseEpoch, std::function<void(const RecallBatch&)>> recall_listeners_;
   MemoryBudget metadata_budget_;
   MemoryBudget write_budget_;
@@ -107,7 +111,7 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
   };
   capabilities_->attach_capabilities(request);
   if constexpr (ResponseWithAttributes<typename Request::Response>) {
-    request.capabilities.accepts_wide_times = features_.has_wide_times;
+    request.capabilities.accepts_wide_times = true;
   }
   router_.count_request();
   CallTraits traits = get_call_traits(request);

@@ -455,7 +455,6 @@ Task<> Leader::watch_unreachable_nodes() {
   reachability_detector_.inherit_dead_nodes(get_map());
   while (true) {
     co_await sleep_for(options_.report_interval);
-    if (get_map().feature_version < kFeatureVersion3) continue;
     std::vector<NodeInfo> reporting_nodes = get_map().nodes;
     std::erase_if(reporting_nodes, [&](const NodeInfo& node) {
       return node.state == NodeState::kRemoved || !has_recent_report(nodes_[node.id.value]);

@@ -26,7 +26,6 @@ struct ReportNodeResponse {
   ClusterSummary summary;
   // See SilentNodeDetector::list_silent_nodes.
   std::vector<NodeId> silent_nodes;
-  // Empty before kFeatureVersion2, because no node reports its disk until then.
   DiskSummary disks;
 };
 
@@ -52,7 +51,7 @@ struct GetSupportedVersionRequest {
   using Response = FeatureVersion;
 };
 
-// From the controller to lane 0 of a node, which measures its disks first. From feature version 2.
+// From the controller to lane 0 of a node, which measures its disks first.
 struct MeasureSpaceRequest {
   static constexpr MethodId kMethod{142};
   using Response = NodeStatus;
@@ -104,7 +103,7 @@ struct SetNodeStateRequest {
   NodeId node;
   NodeState state = NodeState::kActive;
   CommandId command;
-  // Removes a failed node although chunk groups depend on it. An older release refuses the field.
+  // Removes a failed node although chunk groups depend on it.
   bool accepts_data_loss = false;
 };
 
@@ -169,12 +168,12 @@ struct ChangeExportsRequest {
   CommandId command;
 };
 
-// Changes ClusterMap::recovery_nonce. From feature version 2.
+// Changes ClusterMap::recovery_nonce.
 struct AnnounceRecoveryRequest {
   static constexpr MethodId kMethod{564};
   using Response = MapVersion;
 
-  // Replaces ClusterMap::lost_shards. From feature version 3.
+  // Replaces ClusterMap::lost_shards.
   std::vector<ShardId> lost_shards;
 };
 

@@ -49,7 +49,6 @@ AddressManager::AddressManager(Options options, NodeId node, rpc::Endpoint& endp
 }
 
 void AddressManager::set_map(const ClusterMap& map) {
-  feature_version_ = map.feature_version;
   Ring ring(map);
   if (ring == ring_) return;
   const std::vector<NodeId> nodes = ring.list_neighbors(node_);
@@ -171,7 +170,6 @@ Task<> AddressManager::probe_clients(ProbeProtocol protocol, ReachabilityMonitor
   };
   while (true) {
     co_await sleep_for(kClientProbeInterval);
-    if (feature_version_ < kFeatureVersion3) continue;
     // ARP requests are broadcasts, so they are sent only while pings get no answer.
     const bool needs_sample =
         protocol == ProbeProtocol::kIcmp || !report_.reachability.silent_hosts.empty();

@@ -104,7 +104,6 @@ class AddressManager {
   std::optional<TimePoint> quorum_start_time_;
   TimePoint next_warning_time_;
   HolderReport report_;
-  FeatureVersion feature_version_;
   ReachabilityMonitor reachability_{&HolderReport::reachability};
   ReachabilityMonitor arp_reachability_{&HolderReport::arp_reachability};
   std::map<Ipv4Address, HeldAddress> held_addresses_;

@@ -35,7 +35,6 @@ struct HolderReport {
   // True if the node takes the addresses that no better candidate takes.
   bool is_eligible = false;
   std::vector<AddressReport> addresses;
-  // Both from feature version 3.
   ClientReachability reachability;
   ClientReachability arp_reachability;
 

@@ -37,11 +37,6 @@ Task<Result<Attributes>> Gateway::execute_request(LookupRequest request) {
 }
 
 Task<Result<CreateResponse>> Gateway::execute_request(CreateRequest request) {
-  if (request.is_anonymous && router_.get_map().feature_version < kFeatureVersion2) {
-    co_return make_error(ErrorCode::kNotSupported, "is_anonymous requires feature version 2");
-  }
-  clamp_unsupported_time(request.access_time);
-  clamp_unsupported_time(request.modification_time);
   const SessionId session = request.id.session;
   const uint8_t access_mask = request.open_access_mask;
   CO_ASSIGN_OR_RETURN(CreateResponse response, co_await forward_to_partition(std::move(request)));
@@ -88,14 +83,7 @@ Task<Result<Attributes>> Gateway::execute_request(GetAttributesRequest request) 
   co_return co_await reader_.read_attributes(request.inode);
 }
 
-void Gateway::clamp_unsupported_time(std::optional<FileTime>& time) const {
-  if (time && router_.get_map().feature_version < kFeatureVersion2)
-    time = clamp_to_wall_time(*time);
-}
-
 Task<Result<Attributes>> Gateway::execute_request(SetAttributesRequest request) {
-  if (request.access_time) clamp_unsupported_time(request.access_time->time);
-  if (request.modification_time) clamp_unsupported_time(request.modification_time->time);
   CO_ASSIGN_OR_RETURN(Attributes attributes, co_await forward_request(std::move(request)));
   if (attributes.has_partial_times) co_await refresh_attributes(attributes);
   co_return attributes;
@@ -131,8 +119,6 @@ Task<Result<SetLockRequest::Response>> Gateway::execute_request(SetLockRequest r
 }
 
 Task<Result<SnapshotEpoch>> Gateway::execute_request(GetSnapshotEpochRequest request) {
-  if (router_.get_map().feature_version < kFeatureVersion3)
-    co_return make_error(ErrorCode::kNotSupported);
   co_return co_await router_.call_leader(request.shard, request);
 }
 

@@ -138,8 +138,6 @@ class Gateway {
   static Status check_is_live(InodeId inode) {
     return is_snapshot_inode(inode) ? make_error(ErrorCode::kReadOnly) : Status();
   }
-  // Until feature version 2, nodes store only times in the range of WallTime.
-  void clamp_unsupported_time(std::optional<FileTime>& time) const;
   // Replaces `attributes` by the current ones, if they can be read.
   Task<> refresh_attributes(Attributes& attributes);
 

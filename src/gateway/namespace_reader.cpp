@@ -258,7 +258,6 @@ Task<Result<LeasedResponse<ReadDirectoryResponse>>> NamespaceReader::read_with_l
   ReadDirectoryRequest& listing = partition_request.listing;
   listing.entry_limit =
       std::clamp(listing.entry_limit, 1U, ReadDirectoryRequest::kMaximumEntryCount);
-  listing.returns_replaced_targets &= router_.get_map().feature_version >= kFeatureVersion3;
   LeasedResponse<ReadDirectoryResponse> response;
   ReadDirectoryResponse& result = response.read_response.emplace();
   bool may_read_attributes = false;

@@ -65,9 +65,7 @@ Task<Status> DirectoryRouter::correct_layout(InodeId directory, NameHash hash, S
   }
   if (find_owner(directory, hash) != wrong_shard) co_return {};
   CO_ASSIGN_OR_RETURN(const DirectoryLayout layout, co_await read_layout(directory));
-  // An earlier release answers kWrongShard without confirming its leadership.
-  if (is_layout_owner(layout, hash, wrong_shard) &&
-      router_.get_map().feature_version >= kFeatureVersion3)
+  if (is_layout_owner(layout, hash, wrong_shard))
     CO_RETURN_IF_ERROR(co_await verify_owner(directory, hash, wrong_shard));
   if (find_owner(directory, hash) == wrong_shard) co_await sleep_for(kLayoutRetryDelay);
   co_return {};

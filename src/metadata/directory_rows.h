@@ -26,7 +26,7 @@ struct BucketEntry {
   std::string name;
   EntryTarget target;
   uint8_t collision_index = 0;
-  // The previous target of the name. From feature version 3. Its inode may no longer exist.
+  // The previous target of the name. Its inode may no longer exist.
   std::optional<EntryTarget> replaced_target;
 };
 

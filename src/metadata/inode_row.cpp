@@ -15,8 +15,7 @@ std::optional<Duration> find_minimum_time_step(const InodeRow& row, const Change
     return std::clamp(std::chrono::abs(context.now - *row.lagging_clock_time), Duration(1),
                       kVisibleTimeStep);
   }
-  if (context.feature_version >= kFeatureVersion2 &&
-      row.modification_time > context.now + kVisibleTimeStep) {
+  if (row.modification_time > context.now + kVisibleTimeStep) {
     return kVisibleTimeStep;
   }
   return std::nullopt;
@@ -33,9 +32,7 @@ Result<InodeRow> load_inode(storage::View& view, InodeId inode) {
 void record_inode_change(InodeRow& row, const ChangeContext& context) {
   row.change_time = std::max(context.now, row.change_time + Duration(1));
   context.advance_change_counter(row.change_counter);
-  if (row.type == FileType::kDirectory && context.feature_version >= kFeatureVersion2) {
-    ++row.time_increment;
-  }
+  if (row.type == FileType::kDirectory) ++row.time_increment;
 }
 
 void advance_modification_time(InodeRow& row, const ChangeContext& context) {

@@ -60,16 +60,14 @@ struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   // Directories only. See PartitionCounters::time_increment; this one counts changes of the row.
   Duration time_increment{};
   AnonymousState anonymous_state = AnonymousState::kNeverAnonymous;
-  // From feature version 2. allocated_bytes does not include it.
+  // allocated_bytes does not include it.
   FileTail tail;
-  // From feature version 3.
   std::optional<CreatingOpen> creating_open;
-  // Set by reclaim_blocks, after which load_inode fails. From feature version 3.
+  // Set by reclaim_blocks, after which load_inode fails.
   bool is_partly_reclaimed = false;
-  // Regular files only: the directory that has every link, or InodeId() if that is not known. From
-  // feature version 3.
+  // Regular files only: the directory that has every link, or InodeId() if that is not known.
   InodeId link_directory;
-  // True if the inline row exists and is longer than inline_size. From feature version 3.
+  // True if the inline row exists and is longer than inline_size.
   bool has_truncated_inline_row = false;
 };
 

@@ -31,11 +31,9 @@ Task<Status> skip_discarded_identifiers(LeaderContext& leader) {
     const WriteEpoch write_epoch(file::load_write_epochs(view).current.value + skipped_count);
     view.put_row(Key(Table::kWriteEpochs), file::WriteEpochs{write_epoch, write_epoch});
     // See SessionFence::resume_recovery.
-    if (const ClusterMap& map = leader.get_router().get_map();
-        map.feature_version >= kFeatureVersion3) {
-      for (uint32_t home = 0; home < map.session_shard_count; ++home)
-        view.put_row(Key(Table::kUnfencedHomeShard, home), map.recovery_nonce);
-    }
+    const ClusterMap& map = leader.get_router().get_map();
+    for (uint32_t home = 0; home < map.session_shard_count; ++home)
+      view.put_row(Key(Table::kUnfencedHomeShard, home), map.recovery_nonce);
     view.put_row(Key(Table::kRecoveryEpoch), epoch);
     return {};
   });

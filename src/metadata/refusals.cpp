@@ -8,8 +8,7 @@ Task<Result<rpc::Empty>> send_refusal(ShardRouter& router, DirectoryRouter& dire
                                       RefuseRequest request) {
   const InodeId inode = request.target.inode;
   // No mutation of a snapshot reaches a shard.
-  if (router.get_map().feature_version < kFeatureVersion3 || is_snapshot_inode(inode))
-    co_return make_error(std::move(request.error));
+  if (is_snapshot_inode(inode)) co_return make_error(std::move(request.error));
   if (request.target.name.empty())
     co_return co_await router.call_leader(get_home_shard(inode), std::move(request));
   const NameHash hash = directory_router.hash_entry({inode, request.target.name}).hash;

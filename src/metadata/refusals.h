@@ -33,7 +33,7 @@ MutationTarget get_mutation_target(const Request& request) {
 }
 
 // Records `error` as the reply to `id`, unless that has one. Succeeds if the recorded reply is a
-// success, and otherwise fails with the recorded error. From feature version 3.
+// success, and otherwise fails with the recorded error.
 struct RefuseRequest {
   static constexpr MethodId kMethod{521};
   using Response = rpc::Empty;

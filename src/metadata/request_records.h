@@ -25,7 +25,6 @@ struct RequestRecord {
   // The shard's adoption counter when the request ran.
   AdoptionNumber adoption;
   EncodedReply reply;
-  // From feature version 3.
   RequestDigest digest;
   // Those of the earlier requests that had the same sequence.
   std::vector<DigestReply> earlier_replies;

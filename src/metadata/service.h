@@ -45,8 +45,7 @@ class MetadataService {
       CO_ASSIGN_OR_RETURN(leader, co_await wait_for_leader(request.shard));
     }
     leader->count_request();
-    if ((kNeedsSpace<Request> || may_need_space_for_rewrite(*leader, request.request)) &&
-        has_space_shortage(*leader))
+    if (kNeedsSpace<Request> && has_space_shortage(*leader))
       co_await confirm_space_shortage(*leader);
     co_return co_await handler(*leader, std::move(request.request));
   }

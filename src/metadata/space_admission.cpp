@@ -10,8 +10,6 @@ constexpr Duration kMaximumSummaryAge = 1250ms;
 // The age of the disk measurements behind a summary of 0 bytes when it arrives.
 constexpr Duration kMaximumMeasurementAge = 1500ms;
 constexpr Duration kSummaryPollInterval = 50ms;
-// The copies precede the return of the space, and the smallest reserve must hold all of them.
-constexpr uint64_t kFreedBytesPerCopiedByte = 256;
 // Comparable to the inode row and the request record, which every change writes.
 constexpr uint64_t kMaximumUncheckedRewriteBytes = 256;
 static_assert(kMaximumMeasurementAge + kMaximumSummaryAge < kDefaultShardTimeout);
@@ -48,16 +46,6 @@ Status check_space_for_rewrite(const LeaderContext& leader, storage::View& view,
              : check_space_for_history(leader, view, key);
 }
 
-bool may_free_chunks(const LeaderContext& leader, storage::View& view, InodeId inode) {
-  const Result<InodeRow> row = load_inode(view, inode);
-  if (!row) return false;
-  uint64_t copied_bytes = row->inline_size;
-  if (row->has_extended_attributes)
-    copied_bytes += view.get_value(make_extended_attributes_key(inode)).value_or(Bytes()).size();
-  return leader.get_history().count_bytes_added_after_snapshots(view, inode, *row) >
-         kFreedBytesPerCopiedByte * copied_bytes;
-}
-
 bool has_space_shortage(const LeaderContext& leader) {
   return has_error(check_available_space(leader), ErrorCode::kNoSpace);
 }
@@ -65,7 +53,7 @@ bool has_space_shortage(const LeaderContext& leader) {
 Task<> confirm_space_shortage(const LeaderContext& leader) {
   const ShardRouter& router = leader.get_router();
   const TimePoint confirmation_time = get_loop().get_time() + kMaximumMeasurementAge;
-  if (router.get_map().feature_version >= kFeatureVersion2 && router.get_available_bytes() == 0) {
+  if (router.get_available_bytes() == 0) {
     const Result<bool> is_full = co_await leader.get_router().call_leader(
         kControllerShard, ConfirmFullClusterRequest(), kFullClusterQueryTimeout);
     if (is_full.value_or(false)) co_return;

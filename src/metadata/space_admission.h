@@ -24,24 +24,12 @@ Status check_space_for_history(const LeaderContext& leader, storage::View& view,
 Status check_space_for_rewrite(const LeaderContext& leader, storage::View& view, const Key& key,
                                uint64_t remaining_bytes);
 
-// True if `inode` has grown by far more than its large rows after the last snapshot that has it.
-// Before feature version 3, those chunks can only be freed together with a copy of its large rows.
-[[nodiscard]] bool may_free_chunks(const LeaderContext& leader, storage::View& view, InodeId inode);
-
 // The requests that check_available_space may refuse.
 template <typename Request>
 inline constexpr bool kNeedsSpace =
     std::is_same_v<Request, CreateRequest> || std::is_same_v<Request, LinkRequest> ||
     std::is_same_v<Request, file::CommitWriteRequest> || std::is_same_v<Request, AllocateRequest> ||
     std::is_same_v<Request, SetExtendedAttributeRequest>;
-
-// The further requests that check_space_for_rewrite may refuse.
-template <typename Request>
-bool may_need_space_for_rewrite(const LeaderContext& leader, const Request& request) {
-  if constexpr (std::is_same_v<Request, SetAttributesRequest>)
-    return request.size && leader.get_router().get_map().feature_version < kFeatureVersion3;
-  return false;
-}
 
 // True if the latest measurements show no space. Space may have returned since.
 [[nodiscard]] bool has_space_shortage(const LeaderContext& leader);

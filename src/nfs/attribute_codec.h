@@ -37,8 +37,7 @@ struct OwnerNames {
 [[nodiscard]] inline uint64_t make_change_attribute(const ClusterMap& map,
                                                     uint64_t change_counter) {
   // The odd values are for the GETATTR after a change of the content.
-  if (map.feature_version >= kFeatureVersion3) change_counter *= 2;
-  return change_counter + (map.export_change_count << 32);
+  return (2 * change_counter) + (map.export_change_count << 32);
 }
 [[nodiscard]] Bitmap get_supported_attributes(uint32_t minor_version);
 // Writes a fattr4 with those of `requested` that are supported. None of them is write-only.

@@ -51,7 +51,6 @@ void BackChannels::bind_connection(const NfsSessionId& session, ConnectionId con
       start_callback(connection, operation);
     });
   });
-  if (router_.get_map().feature_version < kFeatureVersion3) return;
   channels_[connection].tasks.spawn_task(call_shard(
       router_, get_home_shard(session.client),
       home::UpdateCallbackStateRequest{.session = session, .node = router_.get_own_node()}));

@@ -67,9 +67,7 @@ Task<Result<std::string>> Compound::execute_operations() {
   output_.write_values(call_.tag);
   const size_t count_offset = output_.reserve_integer();
   Status status;
-  // A client that has mounted with 4.2 must not fail over to a node that lacks it.
-  if (call_.minor_version != kNfsMinorVersion && (call_.minor_version != kExtendedMinorVersion ||
-                                                  get_map().feature_version < kFeatureVersion2)) {
+  if (call_.minor_version != kNfsMinorVersion && call_.minor_version != kExtendedMinorVersion) {
     status = make_error(NfsStatus::kMinorVersionMismatch);
   }
   for (; status && index_ < call_.operations.size(); ++index_) {
@@ -273,7 +271,7 @@ RequestId Compound::compute_request_id(uint32_t operation_index, OperationPhase 
           .slot = SlotIndex((operation_slot * kPhaseCount) + static_cast<uint32_t>(phase)),
           .sequence = SequenceNumber(generation |
                                      (claim_->slot->sequence << home::kLockStateIndexBits) | index),
-          .digest = get_map().feature_version >= kFeatureVersion3 ? digest_ : RequestDigest()};
+          .digest = digest_};
 }
 
 }  // namespace reelfs::nfs

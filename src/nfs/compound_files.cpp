@@ -118,7 +118,7 @@ Task<Result<SelectedFile>> Compound::resolve_handle(FileHandle handle) {
       get_map().snapshot_catalog.has_epoch_ended(handle.snapshot_epoch))
     co_return make_error(ErrorCode::kStaleInode);
   if (handle.type == FileType::kRegular && !is_snapshot_inode(handle.inode) &&
-      !exports_->has_only_root_export() && get_map().feature_version >= kFeatureVersion3) {
+      !exports_->has_only_root_export()) {
     co_return co_await resolve_regular_file(handle);
   }
   CO_ASSIGN_OR_RETURN(file.covering_root, co_await find_covering_root(handle));

@@ -54,8 +54,7 @@ bool Compound::is_destructive() const {
 }
 
 bool Compound::needs_announcement() const {
-  return index_ == first_mutation_index_ && is_destructive() &&
-         get_map().feature_version >= kFeatureVersion3;
+  return index_ == first_mutation_index_ && is_destructive();
 }
 
 Task<Status> Compound::log_pending_mutation(RequestId id, metadata::MutationTarget target) {

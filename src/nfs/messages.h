@@ -1,5 +1,5 @@
 // Requests between the NFS front ends of different nodes, among which a load balancer may spread
-// the connections of one client. Each is sent to lane 0, from feature version 3.
+// the connections of one client. Each is sent to lane 0.
 #pragma once
 
 #include <string>

@@ -51,8 +51,6 @@ std::optional<home::ConnectionEpoch> Attachment::find_request_epoch(
 }
 
 void Attachment::raise_epoch(uint32_t slot, uint32_t sequence, home::ConnectionEpoch new_epoch) {
-  // The request arrived before feature version 3.
-  if (!epoch) return;
   epoch = std::max(*epoch, new_epoch);
   slot_epochs->raise_epoch(slot, sequence, new_epoch);
 }
@@ -80,7 +78,7 @@ Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation,
   CO_RETURN_IF_ERROR(
       check_channel_limits(session.get_record().fore_channel, operation.slot, properties));
   session.needs_renewal_ = true;
-  if (!epoch && router_.get_map().feature_version >= kFeatureVersion3) {
+  if (!epoch) {
     CO_ASSIGN_OR_RETURN(epoch,
                         co_await attach_connection(*claim.attachment, operation, claim.compound));
   }
@@ -108,8 +106,6 @@ Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation,
   if (has_same_sequence && slot.digest == properties.digest) co_return claim;
   // Linux may reuse the sequence of a killed call. NFS4ERR_SEQ_FALSE_RETRY would make it repeat a
   // request that another lane has run, so the digest is a part of the request id instead.
-  if (has_same_sequence && router_.get_map().feature_version < kFeatureVersion3)
-    co_return make_error(NfsStatus::kFalseRetry);
   slot.digest = properties.digest;
   slot.has_destructive_request = properties.is_destructive;
   slot.cached_reply.clear();

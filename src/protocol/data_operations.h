@@ -55,7 +55,7 @@ struct DataLocations {
   std::vector<std::string> holder_addresses;
 };
 
-// Requires ClusterFeatures::upload_size, and a token with read access.
+// Requires a token with read access.
 struct LocateDataRequest {
   static constexpr MethodId kMethod{325};
   using Response = DataLocations;
@@ -114,7 +114,7 @@ struct UploadResponse {
 };
 
 // Stores data durably without changing the file. Data that no WriteRequest commits within some
-// seconds may be collected. Requires ClusterFeatures::upload_size, and a token with write access.
+// seconds may be collected. Requires a token with write access.
 struct UploadRequest {
   static constexpr MethodId kMethod{326};
   using Response = UploadResponse;

@@ -1,5 +1,4 @@
-// Requests of a client whose credential is limited to an export, or whose root is squashed. A node
-// of release 0.3.0 or earlier refuses these methods.
+// Requests of a client whose credential is limited to an export, or whose root is squashed.
 #pragma once
 
 #include "protocol/types.h"

@@ -96,17 +96,7 @@ struct AcknowledgeRecallsRequest {
   bool is_final = false;
 };
 
-// A mount of release 0.2.0 is refused its leases (methods 350 and 352), but polls for their
-// recalls. It would repeat a refused poll every 50 ms.
-struct ObsoletePollRequest {
-  static constexpr MethodId kMethod{351};
-  static constexpr Duration kMaximumWait = 2s;
-  using Response = std::vector<rpc::Empty>;
-
-  LeaseHolderId holder;
-  std::vector<uint64_t> acknowledged_recalls;
-  bool is_final = false;
-};
+// Methods 350 to 352 are reserved.
 
 struct LeaseOptions {
   // Which key of a directory covers the attributes that the read returns for it.

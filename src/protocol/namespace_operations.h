@@ -56,9 +56,9 @@ struct CreateRequest {
   std::optional<FileTime> modification_time;
   RequestCapabilities capabilities;
   // O_TMPFILE: the regular file has no link until its first LinkRequest, and entry.name only
-  // selects a partition. Gives kNotSupported before feature version 2.
+  // selects a partition.
   bool is_anonymous = false;
-  // From an NFS front end, from feature version 3: the slot of the request that will log the open
+  // From an NFS front end: the slot of the request that will log the open
   // of the file. See metadata::CreatingOpen.
   std::optional<SlotIndex> open_slot;
 };
@@ -135,7 +135,7 @@ struct ReadDirectoryRequest {
   // no attributes are returned.
   Capability listing_capability;
   // Each name that a rename has replaced is returned with its previous target, and no entry has
-  // attributes. A node of release 0.3.0 refuses this.
+  // attributes.
   bool returns_replaced_targets = false;
 
   [[nodiscard]] size_t estimate_response_size() const {

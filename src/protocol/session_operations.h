@@ -77,20 +77,15 @@ struct ListNodesRequest {
   using Response = NodeDirectory;
 };
 
-// The fields that a client may set, because every node reads them.
 struct ClusterFeatures {
-  // RequestCapabilities::accepts_wide_times.
+  // These three are always true. Mounts of release 0.4.0 read them.
   bool has_wide_times = false;
-  // KeepAliveRequest::held_directories.
   bool has_held_directories = false;
-  // The requests of protocol/lease_operations.h.
   bool has_leases = false;
-  // Not 0 if UploadRequest and LocateDataRequest exist. A sequential writer then uploads aligned
-  // pieces of this size.
+  // A sequential writer uploads aligned pieces of this size.
   uint32_t upload_size = 0;
 };
 
-// A node of release 0.2.0 refuses the method.
 struct GetClusterFeaturesRequest {
   static constexpr MethodId kMethod{344};
   using Response = ClusterFeatures;

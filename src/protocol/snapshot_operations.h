@@ -6,8 +6,7 @@
 
 namespace reelfs {
 
-// Returns the epoch of the snapshot that now has `tag` on `shard`, or 0 if there is none. Fails
-// with kNotSupported before feature version 3.
+// Returns the epoch of the snapshot that now has `tag` on `shard`, or 0 if there is none.
 struct GetSnapshotEpochRequest {
   static constexpr MethodId kMethod{348};
   using Response = SnapshotEpoch;

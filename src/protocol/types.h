@@ -55,7 +55,7 @@ inline constexpr UserId kRootUser{0};
 struct RequestCapabilities {
   Capability session;
   std::array<Capability, 2> inodes;
-  // Otherwise the response's times are clamped to the range of WallTime. See ClusterFeatures.
+  // Otherwise a node of release 0.4.0 clamps the response's times to the range of WallTime.
   bool accepts_wide_times = false;
 };
 
@@ -70,7 +70,7 @@ struct RequestId {
   // one. No earlier owner can have run the request, so that shard need not ask them.
   std::optional<ShardId> prior_owner;
   // A hash of the arguments, from a sender that may reuse the sequence of an abandoned request.
-  // Different digests identify different requests, and 0 matches any. From feature version 3.
+  // Different digests identify different requests, and 0 matches any.
   RequestDigest digest;
 };
 

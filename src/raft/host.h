@@ -36,9 +36,8 @@ struct HostOptions {
   // Of the disk that stores the log and the state machines. See LeadershipPolicy. If it is null,
   // the disk counts as healthy.
   const DiskMonitor* disk_monitor = nullptr;
-  // These are called in each tick. A partly connected lane leads only if no other voter can.
+  // Called in each tick. A partly connected lane leads only if no other voter can.
   std::function<bool()> is_partly_connected = [] { return false; };
-  std::function<PeerFeatures()> get_peer_features = [] { return PeerFeatures(); };
   // See DowntimeMarker.
   Disk* volatile_disk = nullptr;
 };

@@ -40,7 +40,7 @@ struct GroupStatus {
   // Without a leader: the voters that do not answer this replica's election requests. If they are
   // gone for ever and the group stays without a leader, the remedy is Group::force_recovery.
   std::vector<Member> awaited_voters;
-  // See Core::had_long_downtime. From feature version 3.
+  // See Core::had_long_downtime.
   bool had_long_downtime = false;
 };
 

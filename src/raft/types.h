@@ -36,7 +36,7 @@ struct Configuration {
   std::vector<NodeId> target_nodes;
   // Subsets of `voters` while several voters change at once (joint consensus). A quorum then needs
   // a quorum of the old voters, which exclude incoming_voters, and one of the new voters, which
-  // exclude outgoing_voters. From feature version 3.
+  // exclude outgoing_voters.
   std::vector<Member> incoming_voters;
   std::vector<Member> outgoing_voters;
 
@@ -50,17 +50,6 @@ struct Configuration {
     return has_voter(member) || std::ranges::find(learners, member) != learners.end();
   }
   friend bool operator==(const Configuration&, const Configuration&) = default;
-};
-
-// What every node of the cluster is known to implement.
-struct PeerFeatures {
-  // A candidate counts an unverified vote only from the incarnation that granted the pre-vote.
-  bool checks_elector_incarnations = true;
-  bool reads_transitional_configurations = true;
-  // See Heartbeat::has_failed_calls.
-  bool reads_call_failures = true;
-  // See VoteResponse::had_long_downtime.
-  bool reads_downtime_flags = true;
 };
 
 enum class EntryType : uint8_t { kData, kNoOp, kConfiguration };

@@ -70,8 +70,7 @@ controller::DataDiskStatus DataDisk::get_status() const {
   if (store_ != nullptr) {
     status.phase = controller::DataDiskPhase::kServing;
     status.usage = store_->get_usage();
-    if (context_.map.get_value()->feature_version >= kFeatureVersion3)
-      status.usage.has_unread_range = store_->has_unread_range();
+    status.usage.has_unread_range = store_->has_unread_range();
     status.file_system_id = file_system_id_;
     status.scrub = store_->get_scrub_log().get_status(get_loop().get_wall_time());
     status.report = store_->get_disk_monitor().get_report();
@@ -153,9 +152,6 @@ Task<> DataDisk::abandon_after_unmount() {
 }
 
 Task<Status> DataDisk::attach_and_serve() {
-  if (context_.map.get_value()->feature_version < kFeatureVersion2)
-    co_return make_error(ErrorCode::kUnavailable,
-                         "data disks are used once every node is upgraded");
   const std::shared_ptr<Disk> disk = context_.process.create_disk(path_);
   const auto [opened_store, root_id] = co_await run_blocking(
       pool_, [this, disk] { return std::pair{context_.open_index_store(), disk->get_root_id()}; });

@@ -117,13 +117,6 @@ void Lane::start_metadata_services() {
     tasks_.spawn_task(router_.call_leader(
         kControllerShard, controller::ReportSilentPeerRequest{context_.options.node, peer}));
   };
-  const auto get_peer_features = [this] {
-    const FeatureVersion version = map_holder_.get_map().feature_version;
-    return raft::PeerFeatures{.checks_elector_incarnations = version >= kFeatureVersion2,
-                              .reads_transitional_configurations = version >= kFeatureVersion3,
-                              .reads_call_failures = version >= kFeatureVersion3,
-                              .reads_downtime_flags = version >= kFeatureVersion3};
-  };
   storage::ReplicaSet& replicas = replicas_.emplace(
       *context_.storage, endpoint_,
       raft::HostOptions{.node = options.node,
@@ -136,7 +129,6 @@ void Lane::start_metadata_services() {
                         .restored_disk_limit = map_holder_.get_map().get_restored_disk_limit(),
                         .disk_monitor = &context_.get_disk_monitor(),
                         .is_partly_connected = [this] { return is_node_partly_connected(); },
-                        .get_peer_features = get_peer_features,
                         .volatile_disk = &context_.process.get_volatile_disk()});
   replicas.add_observer({.on_gained = [this](const auto&) { ++won_election_count_; }});
   metadata_service_.emplace(replicas, router_, directory_router_, chunk_client_, options.metadata);

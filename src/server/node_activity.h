@@ -13,9 +13,8 @@ struct NodeActivity {
   gateway::Activity requests;
   chunk::MaintenanceCounters maintenance;
   uint64_t won_election_count = 0;
-  // From any peer. Empty in a response, because release 0.2.0 would refuse it.
+  // From any peer.
   std::map<MethodId, uint64_t> method_call_counts;
-  // Zero below feature version 2.
   chunk::ClientCounters chunk_client;
 };
 

@@ -22,12 +22,6 @@ constexpr Duration kRemovedNodeLifetime = 2min;
 
 Task<Result<FeatureVersion>> get_supported_version() { co_return kNewestFeatureVersion; }
 
-Task<Result<NodeActivity>> omit_method_call_counts(Task<Result<NodeActivity>> collection) {
-  CO_ASSIGN_OR_RETURN(NodeActivity activity, co_await collection);
-  activity.method_call_counts.clear();
-  co_return activity;
-}
-
 }  // namespace
 NodeAgent::NodeAgent(NodeContext& context, std::span<LaneSlot> lanes, DataDiskSet& data_disks)
     : context_(context),
@@ -45,9 +39,8 @@ NodeAgent::NodeAgent(NodeContext& context, std::span<LaneSlot> lanes, DataDiskSe
         return get_map(request.known_version, call.identity->role);
       });
   router_.get_endpoint().register_handler<GetNodeActivityRequest>(
-      PeerRole::kAdministrator, [this](GetNodeActivityRequest, rpc::CallContext) {
-        return omit_method_call_counts(collect_activity());
-      });
+      PeerRole::kAdministrator,
+      [this](GetNodeActivityRequest, rpc::CallContext) { return collect_activity(); });
   router_.get_endpoint().register_handler<ListDivergentReplicasRequest>(
       PeerRole::kAdministrator,
       [this](ListDivergentReplicasRequest, rpc::CallContext) { return list_divergent_replicas(); });
@@ -110,21 +103,14 @@ Task<NodeStatus> NodeAgent::collect_status() {
     status.chunk_groups.push_back({group, context_.chunk_store->get_group_byte_count(group)});
   }
   status.floating_addresses = context_.floating_addresses.get_value();
-  if (router_.get_map().feature_version >= kFeatureVersion2) {
-    status.clock_error = router_.get_endpoint().get_clock().get_own_clock_error();
-    status.is_out_of_space = context_.storage->is_out_of_space();
-    status.data_disks = data_disks_.get_statuses();
-    status.file_system_id = context_.file_system_id;
-  }
-  if (router_.get_map().feature_version >= kFeatureVersion3)
-    status.disk_usage.has_unread_range = context_.chunk_store->has_unread_range();
+  status.clock_error = router_.get_endpoint().get_clock().get_own_clock_error();
+  status.is_out_of_space = context_.storage->is_out_of_space();
+  status.data_disks = data_disks_.get_statuses();
+  status.file_system_id = context_.file_system_id;
+  status.disk_usage.has_unread_range = context_.chunk_store->has_unread_range();
   status.disk_report = disk_report;
   status.scrub = context_.chunk_store->get_scrub_log().get_status(get_loop().get_wall_time());
   context_.statistics.set_value(status);
-  if (router_.get_map().feature_version < kFeatureVersion2) {
-    status.disk_report = {};
-    status.scrub = {};
-  }
   co_return status;
 }
 

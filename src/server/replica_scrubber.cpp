@@ -66,8 +66,7 @@ Task<> ReplicaScrubber::compare_replicas(ShardId shard) {
     }
     spdlog::error("the replica of shard {} on node {} differs from the others", shard,
                   replica.voter.node);
-    if (router_.get_map().feature_version >= kFeatureVersion3 &&
-        co_await router_.call_node(replica.voter.node, router_.get_map().get_lane(shard),
+    if (co_await router_.call_node(replica.voter.node, router_.get_map().get_lane(shard),
                                    AvoidLeadershipRequest{shard}, kDefaultShardTimeout))
       continue;
     divergent_voters_[shard].push_back(replica.voter);

@@ -80,7 +80,7 @@ struct ListDivergentReplicasRequest {
   using Response = std::vector<DivergentReplica>;
 };
 
-// To the shard's lane of a divergent replica, which stores that finding. From feature version 3.
+// To the shard's lane of a divergent replica, which stores that finding.
 struct AvoidLeadershipRequest {
   static constexpr MethodId kMethod{128};
   using Response = rpc::Empty;

@@ -20,7 +20,7 @@ struct ShardState {
   // Which of the shard's two key ranges holds its rows. A snapshot is received into the other one.
   uint8_t slot = 0;
   std::optional<raft::SnapshotMetadata> installed_snapshot;
-  // The last comparison found that the rows differ from the majority's. From feature version 3.
+  // The last comparison found that the rows differ from the majority's.
   bool is_divergent = false;
 };
 

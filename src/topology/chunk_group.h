@@ -53,7 +53,6 @@ struct ChunkGroupInfo {
   std::vector<NodeId> members;
   // The former members, until their successors have received the chunks.
   std::vector<NodeId> leaving_members;
-  // The following fields are from feature version 2.
   // The disks of `members` and `leaving_members`. Empty if all of them are kMetadataDisk.
   std::vector<DiskIndex> member_disks;
   std::vector<DiskIndex> leaving_member_disks;

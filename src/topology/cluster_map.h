@@ -55,9 +55,9 @@ struct NodeInfo {
   std::string address;
   std::string failure_domain;
   NodeState state = NodeState::kActive;
-  // Element i has DiskIndex i + 1. From feature version 2.
+  // Element i has DiskIndex i + 1.
   std::vector<DataDiskInfo> data_disks;
-  // The node that gets this node's data directory as a data disk. From feature version 2.
+  // The node that gets this node's data directory as a data disk.
   std::optional<NodeId> merge_target;
 
   [[nodiscard]] bool accepts_shards() const { return state == NodeState::kActive && !merge_target; }
@@ -116,17 +116,16 @@ struct ClusterMap {
   std::vector<Revocation> revocations;
   // Every node that has not been removed supports this version. It never decreases.
   FeatureVersion feature_version = kFeatureVersion1;
-  // Replaces the controller's choice of the code. From feature version 2.
+  // Replaces the controller's choice of the code.
   std::optional<ErasureCode> erasure_code;
-  // From feature version 2.
   SnapshotCatalog snapshot_catalog;
   // Changes before each forced recovery, which can lose the rows that say who caches what.
   uint64_t recovery_nonce = 0;
-  // Rises with each change of `exports`. From feature version 3.
+  // Rises with each change of `exports`.
   uint64_t export_change_count = 0;
-  // For the capabilities of resent mutations. Oldest first. From feature version 3.
+  // For the capabilities of resent mutations. Oldest first.
   std::vector<FormerExport> former_exports;
-  // The shards that had no surviving replica in the last forced recovery. From feature version 3.
+  // The shards that had no surviving replica in the last forced recovery.
   std::vector<ShardId> lost_shards;
 
   // Returns nullptr for an unknown shard.

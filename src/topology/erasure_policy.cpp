@@ -44,7 +44,7 @@ ErasurePolicy::ErasurePolicy(const ClusterMap& map)
 }
 
 std::optional<ErasureCode> ErasurePolicy::choose_code(const ClusterMap& map) const {
-  if (map.feature_version < kFeatureVersion2 || map.replica_count == 1) return std::nullopt;
+  if (map.replica_count == 1) return std::nullopt;
   const auto is_usable = [&](ErasureCode code) {
     return code.parity_count + 1 >= map.replica_count &&
            count_placeable_fragments(code.parity_count, 1) >= code.get_fragment_count();

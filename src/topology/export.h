@@ -36,7 +36,7 @@ struct Export {
   bool squashes_root = true;
   // From such a port, any user of a client machine can claim the identity of any other.
   bool allows_unprivileged_ports = false;
-  // The nodes' name service gives the supplementary groups of NFS users. From feature version 2.
+  // The nodes' name service gives the supplementary groups of NFS users.
   bool resolves_groups = false;
 
   friend bool operator==(const Export&, const Export&) = default;

@@ -11,12 +11,13 @@ using FeatureVersion = StrongId<struct FeatureVersionTag, uint32_t>;
 
 // The formats of release 0.2.0.
 inline constexpr FeatureVersion kFeatureVersion1{1};
-// The formats of release 0.3.0.
-inline constexpr FeatureVersion kFeatureVersion2{2};
 // The formats of release 0.4.0.
 inline constexpr FeatureVersion kFeatureVersion3{3};
 // The formats of release 0.5.0.
 inline constexpr FeatureVersion kFeatureVersion4{4};
+// The lowest version that a running peer may support. A map with a lower one is from a stopped
+// cluster, whose nodes use the formats of this version from their start.
+inline constexpr FeatureVersion kOldestPeerFeatureVersion = kFeatureVersion3;
 // The highest version that this program supports.
 inline constexpr FeatureVersion kNewestFeatureVersion = kFeatureVersion4;
 

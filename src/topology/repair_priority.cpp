@@ -32,10 +32,8 @@ size_t count_source_members(const ChunkGroupInfo& group,
 
 bool may_have_unlisted_chunks(const ClusterMap& map, const ChunkGroupInfo& group,
                               const std::function<bool(StorageTarget)>& is_available) {
-  // A disk that was emptied or restored is available, but has lost chunks. An older release cannot
-  // take part in an audit, which a single failure during an upgrade must therefore not need.
-  size_t unlisted_count =
-      map.feature_version < kFeatureVersion3 ? 0 : map.get_restored_disk_limit();
+  // A disk that was emptied or restored is available, but has lost chunks.
+  size_t unlisted_count = map.get_restored_disk_limit();
   for (size_t index = 0; index < group.members.size(); ++index) {
     if (!is_available(group.get_member_target(index)) ||
         !std::ranges::all_of(group.list_predecessors(index), is_available)) {

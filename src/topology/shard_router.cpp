@@ -66,7 +66,6 @@ TimePoint ShardRouter::get_available_bytes_time() const {
 }
 
 bool ShardRouter::can_bypass_full_disks() const {
-  if (get_map().feature_version < kFeatureVersion2) return false;
   if (const std::optional<uint64_t> byte_count = get_available_bytes()) return *byte_count > 0;
   return get_loop().get_time() < start_time_ + kAvailableBytesLifetime;
 }

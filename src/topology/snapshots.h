@@ -52,13 +52,13 @@ struct SnapshotCatalog {
   // True while the attempt of last_epoch can still succeed.
   bool has_pending_attempt = false;
   SnapshotTag last_tag;
-  // The unused tags of deleted snapshots, in the order of deletion. From feature version 3.
+  // The unused tags of deleted snapshots, in the order of deletion.
   std::vector<SnapshotTag> released_tags;
   // The newest deleted snapshots of current and removed schedules, which must not be created again.
-  // Ordered by epoch. From feature version 3.
+  // Ordered by epoch.
   std::vector<SnapshotInfo> retired_snapshots;
   // Of the controller's last forced recovery, which can lose snapshots and schedules. Every
-  // schedule skips the interval that contains it. From feature version 3.
+  // schedule skips the interval that contains it.
   WallTime recovery_time;
 
   // Returns nullptr for an unknown name.

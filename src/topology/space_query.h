@@ -6,7 +6,7 @@
 namespace reelfs {
 
 // From a shard leader to the controller. Returns true only if measurements that every node makes
-// after the request arrives show that the cluster has no space. From feature version 2.
+// after the request arrives show that the cluster has no space.
 struct ConfirmFullClusterRequest {
   static constexpr MethodId kMethod{141};
   using Response = bool;

@@ -60,8 +60,7 @@ Violation find_unjustified_refusal(const OperationList& operations) {
   return std::nullopt;
 }
 
-Violation check_namespace(const History& history, const CheckOptions& options, const Scope& scope,
-                          OperationList operations) {
+Violation check_namespace(const History& history, const Scope& scope, OperationList operations) {
   std::set<InodeId> created_inodes;
   for (const Operation* operation : operations) {
     if (std::holds_alternative<CreateCall>(operation->call) && operation->has_succeeded() &&
@@ -70,13 +69,11 @@ Violation check_namespace(const History& history, const CheckOptions& options, c
       return "an inode number was reused: " + describe_operation(*operation);
     }
   }
-  if (Violation violation = find_listing_violation(history, options, operations)) return violation;
+  if (Violation violation = find_listing_violation(history, operations)) return violation;
   std::erase_if(operations, [](const Operation* operation) {
     return std::holds_alternative<ListCall>(operation->call);
   });
-  if (!options.has_old_mounts) {
-    if (Violation violation = find_unjustified_refusal(operations)) return violation;
-  }
+  if (Violation violation = find_unjustified_refusal(operations)) return violation;
   const NamespaceModel model(operations);
   return LinearizabilitySearch(model, operations).find_violation(NamespaceTree(scope.root));
 }
@@ -134,8 +131,7 @@ Violation check_refusals(const History& history, const OperationList& operations
   return std::nullopt;
 }
 
-Violation check_outcomes(const History& history, const CheckOptions& options, const Scope& scope,
-                         OperationList operations) {
+Violation check_outcomes(const History& history, const Scope& scope, OperationList operations) {
   if (Violation violation = find_unjustified_error(history, operations)) return violation;
   // Such an operation had no effect, and says nothing about the state.
   std::erase_if(operations, [](const Operation* operation) {
@@ -143,14 +139,14 @@ Violation check_outcomes(const History& history, const CheckOptions& options, co
   });
   if (scope.kind == ScopeKind::kFile) return check_file(history, operations);
   if (scope.kind == ScopeKind::kFrames) return check_frames(history, operations);
-  return check_namespace(history, options, scope, operations);
+  return check_namespace(history, scope, operations);
 }
 
 Violation check_scope(const History& history, const CheckOptions& options, const Scope& scope,
                       OperationList operations) {
   sort_by_start_time(operations);
   if (scope.kind == ScopeKind::kProbes) return check_refusals(history, operations);
-  if (Violation violation = check_outcomes(history, options, scope, operations)) return violation;
+  if (Violation violation = check_outcomes(history, scope, operations)) return violation;
   if (Violation violation = find_wrong_space_error(history, operations)) return violation;
   return find_slow_call(history, operations, options.call_timeout);
 }

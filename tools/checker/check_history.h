@@ -15,8 +15,6 @@ inline constexpr Duration kRefusalTimeout = 5s;
 struct CheckOptions {
   // The longest time for which a call may be pending without an outage or an absence of its client.
   Duration call_timeout = 10s;
-  // Accepts the second names and the refused renames of the mounts of releases before 0.4.0.
-  bool has_old_mounts = false;
 };
 
 // Checks `history` against the promises, and describes the first violation in each scope.

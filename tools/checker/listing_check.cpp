@@ -105,8 +105,8 @@ bool may_have_lost_links(const History& history, const Operation& listing) {
           history.has_fault_during(FaultKind::kOutage, listing.time));
 }
 
-std::optional<std::string> check_listing(const History& history, const CheckOptions& options,
-                                         const Operation& listing, const DirectoryChanges& changes,
+std::optional<std::string> check_listing(const History& history, const Operation& listing,
+                                         const DirectoryChanges& changes,
                                          const std::set<InodeId>& hard_linked_inodes) {
   const std::optional<Error>& error = listing.outcome->error;
   if (error && error->code != ErrorCode::kStaleInode) return "it failed";
@@ -120,8 +120,7 @@ std::optional<std::string> check_listing(const History& history, const CheckOpti
     }
     if (link == kUnobservedLink && hard_linked_inodes.contains(inode)) continue;
     if (links.emplace(inode, link).second || may_have_lost_links(history, listing)) continue;
-    if ((listing.outcome->is_read_ahead && !options.has_old_mounts) ||
-        !may_be_replaced_during(found->second, listing.time)) {
+    if (listing.outcome->is_read_ahead || !may_be_replaced_during(found->second, listing.time)) {
       return fmt::format("'{}' has a second name", name);
     }
   }
@@ -141,7 +140,6 @@ std::optional<std::string> check_listing(const History& history, const CheckOpti
 }  // namespace
 
 std::optional<std::string> find_listing_violation(const History& history,
-                                                  const CheckOptions& options,
                                                   const OperationList& operations) {
   std::map<InodeId, DirectoryChanges> changes = collect_name_changes(operations);
   std::set<InodeId> hard_linked_inodes;
@@ -152,8 +150,8 @@ std::optional<std::string> find_listing_violation(const History& history,
   for (const Operation* operation : operations) {
     const auto* call = std::get_if<ListCall>(&operation->call);
     if (call == nullptr || !operation->is_outcome_known()) continue;
-    if (const auto problem = check_listing(history, options, *operation, changes[call->directory],
-                                           hard_linked_inodes)) {
+    if (const auto problem =
+            check_listing(history, *operation, changes[call->directory], hard_linked_inodes)) {
       return fmt::format("wrong listing: {}\n    {}", *problem, describe_operation(*operation));
     }
   }

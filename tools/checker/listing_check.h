@@ -12,7 +12,6 @@ namespace reelfs::checker {
 // whole listing appears, an entry that exists at no time during it does not, and no name or link
 // appears twice. Returns a description of the first violation.
 std::optional<std::string> find_listing_violation(const History& history,
-                                                  const CheckOptions& options,
                                                   const OperationList& operations);
 
 }  // namespace reelfs::checker

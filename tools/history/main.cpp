@@ -20,7 +20,6 @@ struct Arguments {
   std::string history_path;
   std::string printed_scope_name;
   int call_timeout_seconds = 30;
-  bool has_old_mounts = false;
   int64_t burst_period_ms = 100;
   RecordingOptions recording;
 };
@@ -81,8 +80,8 @@ Status check_history_file(const Arguments& arguments) {
   std::ostringstream content;
   content << std::ifstream(arguments.history_path, std::ios::binary).rdbuf();
   ASSIGN_OR_RETURN(const checker::History history, checker::decode_history(content.str()));
-  const std::vector<std::string> violations = checker::check_history(
-      history, {arguments.call_timeout_seconds * 1s, arguments.has_old_mounts});
+  const std::vector<std::string> violations =
+      checker::check_history(history, {arguments.call_timeout_seconds * 1s});
   for (const checker::Operation& operation : history.operations) {
     if (operation.scope.value < history.scopes.size() && !arguments.printed_scope_name.empty() &&
         history.scopes[operation.scope.value].name.starts_with(arguments.printed_scope_name)) {
@@ -130,8 +129,6 @@ int run_command_line(int argument_count, char** argument_values) {
                   "Seconds for which a call may be pending without an outage")
       ->check(CLI::Range(1, 86'400))
       ->capture_default_str();
-  check.add_flag("--old-mounts", arguments.has_old_mounts,
-                 "Accept the second names and refused renames of mounts before release 0.4.0");
   CLI11_PARSE(app, argument_count, argument_values);
 
   const Status status = record.parsed() ? record_history(arguments) : check_history_file(arguments);

@@ -49,10 +49,6 @@ class Context {
   [[nodiscard]] const FsckOptions& get_options() const { return options_; }
   [[nodiscard]] FsckReport& get_report() { return report_; }
   [[nodiscard]] RepairPlan& get_repair_plan() { return repair_plan_; }
-  // From before the first read of a row.
-  [[nodiscard]] FeatureVersion get_initial_feature_version() const {
-    return initial_feature_version_;
-  }
 
   void add_finding(DamageKind kind, std::string description, InodeId file = {});
   // Includes the findings that the report omits.
@@ -125,7 +121,6 @@ class Context {
 
   ClusterConnection& connection_;
   FsckOptions options_;
-  FeatureVersion initial_feature_version_ = connection_.get_map().feature_version;
   FsckReport report_;
   std::set<DamageKind> found_kinds_;
   RepairPlan repair_plan_;

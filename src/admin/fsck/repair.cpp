@@ -101,9 +101,6 @@ class RepairSender {
 }  // namespace
 
 Status check_can_repair(const Context& context) {
-  if (context.get_initial_feature_version() < kFeatureVersion2) {
-    return make_error(ErrorCode::kNotSupported, "upgrade every node");
-  }
   if (context.has_finding(DamageKind::kDivergentReplica)) {
     return make_error(ErrorCode::kCorruptData, "replace the disk of each divergent replica");
   }

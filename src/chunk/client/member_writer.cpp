@@ -69,8 +69,7 @@ Task<> MemberWriter::fail_without_progress(Transfer& transfer) {
     const TimePoint check_time = get_loop().get_time();
     co_await sleep_for(std::min(interval, deadline - check_time));
     if ((state.answer_time >= check_time && state.answered_sequence < transfer.sequence) ||
-        (peers_.get_map().feature_version >= kFeatureVersion3 &&
-         co_await poll_progress(transfer, interval))) {
+        co_await poll_progress(transfer, interval)) {
       deadline = get_loop().get_time() + timeout;
     }
   }

@@ -95,10 +95,7 @@ void AntiEntropy::update_queue() {
     erase_foreign_groups(unfinished_groups_);
     erase_foreign_groups(verified_groups_);
   }
-  if (now < full_round_time_) return;
-  // From feature version 2 the node compares the digests of all its disks together.
-  full_round_time_ = map.feature_version < kFeatureVersion2 ? now + context_.options.repair_period
-                                                            : TimePoint::max();
+  if (!std::exchange(is_round_scheduled_, false)) return;
   for (const auto& [group, info] : own_groups_) queued_groups_.insert(group);
 }
 

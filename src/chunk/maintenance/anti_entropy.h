@@ -20,7 +20,7 @@ class AntiEntropy {
 
   Task<> run_rounds_forever();
   // Causes a comparison of all groups that starts after this call.
-  void schedule_round() { full_round_time_ = TimePoint::min(); }
+  void schedule_round() { is_round_scheduled_ = true; }
   void schedule_groups(std::set<ChunkGroupId> groups) {
     erase_foreign_groups(groups);
     queued_groups_.merge(groups);
@@ -66,7 +66,7 @@ class AntiEntropy {
   // These groups wait for their retry delay, and those with unrecoverable chunks also for all other
   // groups. They are the most urgent ones, and would otherwise stop every repair that can finish.
   std::map<ChunkGroupId, RestoreFailure> restore_failures_;
-  TimePoint full_round_time_ = TimePoint::min();
+  bool is_round_scheduled_ = true;
   TimePoint retry_time_ = TimePoint::min();
   Backoff retry_backoff_{context_.options.repair_retry_delay, context_.options.repair_period};
 

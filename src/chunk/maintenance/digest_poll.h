@@ -10,7 +10,7 @@ namespace reelfs::chunk {
 using GroupsByDisk = std::map<DiskIndex, std::set<ChunkGroupId>>;
 
 // Returns the groups of all `stores` for which another holder has a different digest or does not
-// answer. Sends one request to each node that is not dead. Requires feature version 2.
+// answer. Sends one request to each node that is not dead.
 Task<GroupsByDisk> find_differing_groups(const Peers& peers, const ChunkStoreSet& stores,
                                          Duration call_timeout);
 

@@ -109,9 +109,8 @@ Task<> GarbageCollector::recheck_when_due() {
   while (true) {
     const ClusterMap& map = context_.peers.get_map();
     std::optional<RecheckProgress> progress = context_.store.get_recheck_progress();
-    if (map.feature_version >= kFeatureVersion2 &&
-        (!progress || progress->recovery_nonce != map.recovery_nonce ||
-         std::exchange(is_forced, false))) {
+    if (!progress || progress->recovery_nonce != map.recovery_nonce ||
+        std::exchange(is_forced, false)) {
       progress = {map.recovery_nonce, context_.store.get_segment_range()};
       static_cast<void>(co_await context_.store.store_recheck_progress(*progress, 0));
     } else if (progress && (co_await recheck_next_segment(*progress)).value_or(false)) {

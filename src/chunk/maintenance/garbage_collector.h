@@ -22,7 +22,7 @@ class GarbageCollector {
   void add_hints(const ChunkList& chunks) { add_candidates(chunks, kNoSegment, Duration::zero()); }
   Task<> track_segments_forever();
   Task<> check_candidates_forever();
-  // Checks every chunk once after the upgrade to feature version 2, and once after each forced
+  // Checks every chunk once in a store of release 0.2.0, and once after each forced
   // recovery. Both leave garbage that is in no deletion queue. Never returns.
   Task<> recheck_when_due();
 

@@ -110,8 +110,7 @@ Task<Status> GroupComparison::compare_buckets(GroupPair pair) {
   }
   const bool has_common_buckets = std::ranges::any_of(
       differences, [&](const auto& difference) { return own_digests[difference.first] != 0; });
-  if (has_common_buckets && differences.size() <= kMaximumSlicedBucketCount &&
-      context_.peers.get_map().feature_version >= kFeatureVersion2) {
+  if (has_common_buckets && differences.size() <= kMaximumSlicedBucketCount) {
     const Status status = co_await compare_slices(pair, differences);
     if (!has_error(status, ErrorCode::kOutOfRange)) co_return status;
   }

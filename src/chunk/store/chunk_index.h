@@ -61,7 +61,7 @@ class ChunkIndex {
   Result<std::vector<ChunkReference>> list_chunks(const ChunkRange& range, size_t limit);
   // Returns live chunks in the order of their offsets. Omits those of batches without a row.
   Result<std::vector<ChunkReference>> list_chunks_from_batch_rows(SegmentId segment);
-  // Requires feature version 2. Storing a RecheckProgress has the same effect, permanently.
+  // Storing a RecheckProgress has the same effect, permanently.
   void enable_batch_rows() { has_batch_rows_ = true; }
   // `chunks` are the live chunks of `segment`. Does nothing unless batch rows are enabled.
   Status add_missing_batch_rows(SegmentId segment, std::span<const ChunkReference> chunks);

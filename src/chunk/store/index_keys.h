@@ -18,9 +18,8 @@ enum class IndexTable : uint8_t {
   kBucket = 3,            // group, bucket: BucketSummary
   kChunk = 4,             // group, nonce, inode, epoch: ChunkLocation
   kUncheckedSegment = 5,  // segment: empty
-  // The following are from feature version 2.
-  kBatch = 6,    // segment, end offset or 0, page: std::vector<ChunkReference>
-  kRecheck = 7,  // none: RecheckProgress
+  kBatch = 6,             // segment, end offset or 0, page: std::vector<ChunkReference>
+  kRecheck = 7,           // none: RecheckProgress
   // Earlier releases ignore it.
   kUnreadRange = 8,  // segment, begin offset, end offset: empty
 };

@@ -23,8 +23,7 @@ Status recover_cluster(const RecoverArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments.config_path));
   const std::vector<NodeId> lost_nodes(arguments.lost_nodes.begin(), arguments.lost_nodes.end());
   admin::ClusterStatus status = client->run_task(admin::collect_status(client->get_connection()));
-  if (arguments.accepts_data_loss && status.map->feature_version >= kFeatureVersion3 &&
-      admin::plan_recovery(status, lost_nodes)) {
+  if (arguments.accepts_data_loss && admin::plan_recovery(status, lost_nodes)) {
     fmt::print(stderr,
                "waiting {} s, during which node {} must not run with its old data directory\n",
                admin::kLostNodeExpiryTime / 1s, fmt::join(lost_nodes, " or node "));
@@ -48,12 +47,10 @@ Status recover_cluster(const RecoverArguments& arguments) {
         "to proceed, add --accept-data-loss",
         fmt::join(lost_nodes, " and node "));
   }
-  if (status.map->feature_version >= kFeatureVersion3) {
-    std::this_thread::sleep_for(kSessionReplacementTime);
-    fmt::print(
-        "The recovery of a metadata shard expires all sessions, and releases their locks, "
-        "except for sessions whose home shard has no surviving replica.\n");
-  }
+  std::this_thread::sleep_for(kSessionReplacementTime);
+  fmt::print(
+      "The recovery of a metadata shard expires all sessions, and releases their locks, "
+      "except for sessions whose home shard has no surviving replica.\n");
   fmt::print("Never start node {} with its old data directory. Run 'reelfs fsck' next.\n",
              fmt::join(lost_nodes, " or node "));
   return survivor_status;

@@ -37,7 +37,7 @@ SessionLease::SessionLease(Client& client, Route& route, LeasedValues& values,
       renewal_wait_(kMinimumRenewalWait) {}
 
 bool SessionLease::use_lease() {
-  if (!is_enabled_ || !client_.get_features().has_leases) return false;
+  if (!is_enabled_) return false;
   const TimePoint now = get_loop().get_time();
   if (now + kRenewalMargin > expiry_ || is_gateway_suspected()) start_renewal();
   return now < expiry_ || is_bug_planted("lease.client_ignores_expiry");

@@ -53,9 +53,7 @@ Task<Result<std::string>> OpenInode::send_upload(UploadRequest request) {
   co_return std::move(response.receipt);
 }
 
-uint32_t OpenInode::get_upload_size() const {
-  return session_.get_client().get_features().upload_size;
-}
+uint32_t OpenInode::get_upload_size() const { return session_.get_client().get_upload_size(); }
 
 void OpenInode::record_lost_write(ErrorCode code) {
   // The end of the session has recorded the loss of all buffered writes.
@@ -65,8 +63,8 @@ void OpenInode::record_lost_write(ErrorCode code) {
 void OpenInode::spawn_session_task(Task<> task) { session_.scope_.spawn_task(std::move(task)); }
 
 bool OpenInode::should_locate_data() const {
-  return get_upload_size() != 0 && ((attributes_.size > kMaximumTransferSize && !has_sent_write_) ||
-                                    should_force_path("client.locate_any_file"));
+  return (attributes_.size > kMaximumTransferSize && !has_sent_write_) ||
+         should_force_path("client.locate_any_file");
 }
 
 // Also keeps the inode held until its last write has a reply.

@@ -20,7 +20,7 @@ void WriteBuffer::add_write(const std::shared_ptr<const FileAuthority>& authorit
   if (authority != dirty_authority_) seal_dirty_ranges();
   dirty_authority_ = authority;
   last_write_time_ = get_loop().get_time();
-  const size_t piece_size = get_piece_size();
+  const size_t piece_size = sender_.get_upload_size();
   while (!data.empty()) {
     // A sequential writer has left the previous piece.
     if (offset % piece_size == 0 && dirty_.get_run_size_before(offset) >= kMaximumTransferSize) {
@@ -96,12 +96,8 @@ uint64_t WriteBuffer::get_end_offset() const {
   return end_offset;
 }
 
-size_t WriteBuffer::get_piece_size() const {
-  return can_upload() ? sender_.get_upload_size() : kMaximumTransferSize;
-}
-
 size_t WriteBuffer::get_unstored_limit() const {
-  return std::max(kMinimumUnstoredBytes, kUnstoredPieceCount * get_piece_size());
+  return std::max(kMinimumUnstoredBytes, kUnstoredPieceCount * sender_.get_upload_size());
 }
 
 bool WriteBuffer::exceeds_limits() const {
@@ -132,18 +128,17 @@ void WriteBuffer::seal_dirty_ranges() {
 }
 
 void WriteBuffer::seal_windows_below(uint64_t end, uint64_t inline_end) {
-  const uint64_t window_size = can_upload() ? UploadRequest::kWindowSize : kMaximumTransferSize;
+  constexpr uint64_t kWindowSize = UploadRequest::kWindowSize;
   while (!dirty_.is_empty() && dirty_.get_begin() < end) {
-    const uint64_t begin = dirty_.get_begin() / window_size * window_size;
-    seal_window(begin, std::min(begin + window_size, end), inline_end);
+    const uint64_t begin = dirty_.get_begin() / kWindowSize * kWindowSize;
+    seal_window(begin, std::min(begin + kWindowSize, end), inline_end);
   }
 }
 
 void WriteBuffer::seal_window(uint64_t begin, uint64_t end, uint64_t inline_end) {
   PackedRanges content = dirty_.take_ranges(begin, end);
   auto range = content.ranges.begin();
-  for (; range != content.ranges.end() && (!can_upload() || range->get_end() <= inline_end);
-       ++range) {
+  for (; range != content.ranges.end() && range->get_end() <= inline_end; ++range) {
     queue_segment({{*range}, content.data.get_slice(0, range->length)}, SegmentState::kAwaitsWrite);
     content.data = content.data.get_slice(range->length);
   }

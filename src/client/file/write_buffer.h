@@ -87,8 +87,6 @@ class WriteBuffer {
   using SegmentIterator = std::list<Segment>::iterator;
 
   [[nodiscard]] bool has_segments() const { return !active_.empty() || !queued_.empty(); }
-  [[nodiscard]] bool can_upload() const { return sender_.get_upload_size() != 0; }
-  [[nodiscard]] size_t get_piece_size() const;
   [[nodiscard]] size_t get_unstored_limit() const;
   [[nodiscard]] bool exceeds_limits() const;
   [[nodiscard]] bool must_precede(const Segment& earlier, const Segment& later) const;

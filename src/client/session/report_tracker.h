@@ -46,14 +46,13 @@ class ReportTracker {
   // Returns a keep-alive with its round and held directories. Its held inodes are collected in the
   // same callback. If it cannot hold the directories of the creates that precede the latest round,
   // it has the round of the oldest one.
-  KeepAliveRequest begin_report(bool may_hold_directories) {
+  KeepAliveRequest begin_report() {
     std::set<InodeId> directories;
     for (const CreateRecord& create : pending_creates_) {
       if (create.round.count < latest_.count) directories.insert(create.directory);
     }
     ReceivedRound reported = latest_;
-    if (directories.size() >
-        (may_hold_directories ? KeepAliveRequest::kMaximumHeldDirectoryCount : 0)) {
+    if (directories.size() > KeepAliveRequest::kMaximumHeldDirectoryCount) {
       reported = pending_creates_.front().round;
       directories.clear();
     }

@@ -278,7 +278,7 @@ Task<> Session::send_keep_alives(Duration interval) {
 }
 
 Task<Status> Session::renew_session(Duration timeout) {
-  KeepAliveRequest request = reports_.begin_report(client_.get_features().has_held_directories);
+  KeepAliveRequest request = reports_.begin_report();
   request.session = id_;
   if (!is_bug_planted("client.omit_held_inodes")) {
     request.held_inodes.reserve(open_inodes_.size());
@@ -296,7 +296,7 @@ Task<Status> Session::renew_session(Duration timeout) {
 Task<Status> Session::refresh_root_squashing() {
   const TimePoint now = get_loop().get_time();
   if (now < squashing_expiry_) co_return Status();
-  // An earlier release refuses the request. Without an export, the caller's next request fails too.
+  // Without an export, the caller's next request fails too.
   const Result<RootSquashing> reply = co_await call(GetRootSquashingRequest());
   if (squashing_expiry_ > now + kRootSquashingLifetime) co_return Status();
   if (reply) squashes_root_ = reply->squashes_root;

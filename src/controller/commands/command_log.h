@@ -12,8 +12,7 @@
 
 namespace reelfs::controller {
 
-// Issued by the controller, in ascending order. Before feature version 3, commands have
-// CommandId(), and every copy of them runs.
+// Issued by the controller, in ascending order. Every copy of a command with CommandId() runs.
 struct CommandId {
   Term term;
   uint64_t counter = 0;
@@ -21,7 +20,7 @@ struct CommandId {
   friend auto operator<=>(const CommandId&, const CommandId&) = default;
 };
 
-// From an administrator to the controller shard. From feature version 3.
+// From an administrator to the controller shard.
 struct IssueCommandIdRequest {
   static constexpr MethodId kMethod{170};
   using Response = CommandId;

@@ -91,7 +91,7 @@ Task<Result<MapVersion>> Leader::handle_request(ChangeExportsRequest request) {
     std::erase_if(map.exports,
                   [&](const Export& entry) { return entry.path == request.removed_path; });
     Status status = request.added ? add_export(map.exports, *request.added) : Status();
-    if (map.exports != previous_exports && map.feature_version >= kFeatureVersion3) {
+    if (map.exports != previous_exports) {
       ++map.export_change_count;
       record_former_exports(map.former_exports, previous_exports, map.exports);
     }
@@ -112,8 +112,8 @@ Task<Result<MapVersion>> Leader::handle_request(AnnounceRecoveryRequest request)
   // An adopted map would replace this change, and those of the administrator's next commands.
   while (leadership_->is_active() && !has_map_of_epoch()) co_await map_changed_.wait();
   co_return co_await confirm_map_change(change_map([&request](ClusterMap& map) {
-    if (map.feature_version >= kFeatureVersion2) map.recovery_nonce = get_loop().generate_random();
-    if (map.feature_version >= kFeatureVersion3) map.lost_shards = request.lost_shards;
+    map.recovery_nonce = get_loop().generate_random();
+    map.lost_shards = request.lost_shards;
     return Status();
   }));
 }

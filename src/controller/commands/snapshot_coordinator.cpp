@@ -24,12 +24,6 @@ constexpr size_t kMaximumScheduleCount = 16;
 // The current interval, and the previous one for a next leader whose clock is behind.
 constexpr size_t kRetiredNameCount = 2;
 
-Status check_snapshot_support(const ClusterMap& map) {
-  if (map.feature_version >= kFeatureVersion2) return {};
-  return make_error(ErrorCode::kNotSupported,
-                    "snapshots require feature version 2; upgrade every node first");
-}
-
 Status check_snapshot_name(std::string_view name, size_t maximum_length) {
   if (check_name(name) && name.size() <= maximum_length) return {};
   return make_error(ErrorCode::kInvalidArgument,
@@ -75,7 +69,7 @@ void retire_name(SnapshotCatalog& catalog, const SnapshotInfo& snapshot) {
 
 void erase_snapshot(ClusterMap& map, std::string name) {
   const SnapshotInfo* const erased = map.snapshot_catalog.find_snapshot(name);
-  if (erased != nullptr && map.feature_version >= kFeatureVersion3) {
+  if (erased != nullptr) {
     retire_name(map.snapshot_catalog, *erased);
     map.snapshot_catalog.released_tags.push_back(erased->tag);
   }
@@ -132,7 +126,6 @@ Status abandon_attempt(ClusterMap& map) {
 
 Task<Status> SnapshotCoordinator::create_snapshot(CreateSnapshotRequest request,
                                                   std::string schedule_name) {
-  CO_RETURN_IF_ERROR(check_snapshot_support(get_map_()));
   CO_RETURN_IF_ERROR(check_snapshot_name(request.name, kMaximumNameLength));
   const TimePoint deadline = get_loop().get_time() + kSnapshotCreationTimeout;
   const Semaphore::Permit permit = co_await creation_mutex_.acquire();
@@ -202,7 +195,7 @@ Task<Status> SnapshotCoordinator::attempt_snapshot(CommandId command, SnapshotIn
       return make_error(ErrorCode::kConflict, "shards were added during the barrier");
     }
     RETURN_IF_ERROR(check_snapshot_count(catalog, snapshot.schedule_name));
-    if (map.feature_version >= kFeatureVersion3) snapshot.shard_count = shard_count;
+    snapshot.shard_count = shard_count;
     catalog.has_pending_attempt = false;
     catalog.last_tag = snapshot.tag;
     std::erase(catalog.released_tags, snapshot.tag);
@@ -220,7 +213,6 @@ Task<Status> SnapshotCoordinator::change_catalog(ChangeSnapshotsRequest request)
   co_return co_await run_command(
       request.command,
       [&](ClusterMap& map) -> Status {
-        RETURN_IF_ERROR(check_snapshot_support(map));
         SnapshotCatalog& catalog = map.snapshot_catalog;
         erase_snapshot(map, request.deleted_snapshot);
         std::erase_if(catalog.schedules, [&](const auto& schedule) {
@@ -232,7 +224,7 @@ Task<Status> SnapshotCoordinator::change_catalog(ChangeSnapshotsRequest request)
 }
 
 void SnapshotCoordinator::record_recovery_time(ClusterMap& map) const {
-  if (map.feature_version >= kFeatureVersion3) map.snapshot_catalog.recovery_time = get_time();
+  map.snapshot_catalog.recovery_time = get_time();
 }
 
 Task<> SnapshotCoordinator::run_schedules() {

@@ -1,4 +1,4 @@
-// The requests of administrators that concern snapshots. From feature version 2.
+// The requests of administrators that concern snapshots.
 #pragma once
 
 #include <optional>

@@ -65,7 +65,6 @@ void record_disk_failures(const NodeStatus& status, TimePoint now,
 
 void update_disk_states(ClusterMap& map, const Observation& observation,
                         Duration dead_disk_timeout) {
-  if (map.feature_version < kFeatureVersion2) return;
   for (NodeInfo& node : map.nodes) {
     const NodeObservation& observed = observation.nodes[node.id.value];
     if (observed.status == nullptr || node.state == NodeState::kRemoved) continue;

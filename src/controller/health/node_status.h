@@ -63,7 +63,7 @@ struct NodeStatus {
   MapVersion map_version;
   Duration uptime{};
   chunk::ChunkUsage disk_usage;
-  // True for every faulty disk. It is all that a node sends before kFeatureVersion2.
+  // True for every faulty disk.
   bool is_disk_stalled = false;
   bool is_low_on_space = false;
   // Ordered by shard.
@@ -77,17 +77,15 @@ struct NodeStatus {
   uint64_t connection_count = 0;
   // Those that the node holds.
   std::vector<std::string> floating_addresses;
-  // See rpc::ClusterClock::get_own_clock_error. From feature version 2.
+  // See rpc::ClusterClock::get_own_clock_error.
   Duration clock_error{};
   DiskReport disk_report;
-  // See raft::SpaceReserve::is_out_of_space. From feature version 2.
+  // See raft::SpaceReserve::is_out_of_space.
   bool is_out_of_space = false;
-  // The configured paths, and the other disks of the map that are not removed. From feature
-  // version 2.
+  // The configured paths, and the other disks of the map that are not removed.
   std::vector<DataDiskStatus> data_disks;
-  // From feature version 2.
   chunk::ScrubStatus scrub;
-  // Equal for the disks that share a file system, or zero if unknown. From feature version 2.
+  // Equal for the disks that share a file system, or zero if unknown.
   uint64_t file_system_id = 0;
 
   // The sums over the metadata disk and the data disks.

@@ -26,7 +26,6 @@ UnreachableNodeDetector::UnreachableNodeDetector(ShardRouter& router,
       full_probe_time_(get_loop().get_time()) {}
 
 void UnreachableNodeDetector::inherit_dead_nodes(const ClusterMap& map) {
-  if (map.feature_version < kFeatureVersion3) return;
   for (const NodeInfo& node : map.nodes) {
     if (node.state == NodeState::kDead) unreachable_nodes_.insert(node.id);
   }

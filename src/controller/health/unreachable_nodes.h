@@ -10,7 +10,7 @@
 namespace reelfs::controller {
 
 // Finds the nodes that send reports but that no other node can call, as behind a firewall that
-// drops incoming connections. From feature version 3.
+// drops incoming connections.
 class UnreachableNodeDetector {
  public:
   UnreachableNodeDetector(ShardRouter& router, const ControllerOptions& options);

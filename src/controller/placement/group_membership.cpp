@@ -51,17 +51,10 @@ void append_member(ChunkGroupInfo& group, StorageTarget target) {
   append_target(group.members, group.member_disks, target);
 }
 
-void replace_member(ChunkGroupInfo& group, size_t index, StorageTarget successor,
-                    FeatureVersion feature_version) {
+void replace_member(ChunkGroupInfo& group, size_t index, StorageTarget successor) {
   const ChunkGroupInfo previous = group;
   erase_predecessors(group, index, successor);
   append_leaving_member(group, previous.get_member_target(index), index);
-  if (feature_version < kFeatureVersion2) {
-    group.successor_indexes.clear();
-    std::erase(group.members, previous.members[index]);
-    group.members.push_back(successor.node);
-    return;
-  }
   group.members.clear();
   group.member_disks.clear();
   for (size_t member_index = 0; member_index < previous.members.size(); ++member_index) {

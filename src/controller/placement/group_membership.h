@@ -10,10 +10,8 @@ void append_member(ChunkGroupInfo& group, StorageTarget target);
 void append_leaving_member(ChunkGroupInfo& group, StorageTarget target, size_t successor_index);
 // Gives a disk a new name among the members and the leaving members.
 void rename_target(ChunkGroupInfo& group, StorageTarget old_target, StorageTarget new_target);
-// Starts the handover of member `index` to `successor`. Before kFeatureVersion2 the successor
-// becomes the last member, and `index` must be the last if a handover is in progress.
-void replace_member(ChunkGroupInfo& group, size_t index, StorageTarget successor,
-                    FeatureVersion feature_version);
+// Starts the handover of member `index` to `successor`.
+void replace_member(ChunkGroupInfo& group, size_t index, StorageTarget successor);
 // Forgets the leaving members of member `index`.
 void finish_handover(ChunkGroupInfo& group, size_t index);
 

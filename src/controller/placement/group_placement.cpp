@@ -150,7 +150,7 @@ std::optional<StorageTarget> GroupPlacement::choose_target(const ChunkGroupInfo&
 void GroupPlacement::move_member(ChunkGroupInfo& group, size_t index, StorageTarget successor,
                                  uint64_t member_size) {
   account_group(group, member_size, -1);
-  replace_member(group, index, successor, map_.feature_version);
+  replace_member(group, index, successor);
   account_group(group, member_size, 1);
 }
 

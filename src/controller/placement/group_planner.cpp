@@ -419,7 +419,6 @@ bool GroupPlanner::is_movable(const ChunkGroupInfo& group) const {
 
 bool GroupPlanner::can_start_handover(const ChunkGroupInfo& group, size_t index) const {
   if (group.leaving_members.empty() || group.is_member_receiving(index)) return true;
-  if (map_.feature_version < kFeatureVersion2) return false;
   // A reader with the previous map must find enough members that have kept their chunks.
   return get_member_status(group, index).is_lost() ||
          (group.is_encoded() && group.leaving_members.size() < group.get_code().parity_count);

@@ -161,7 +161,7 @@ Result<ClusterMap> create_initial_map(const ClusterSpecification& specification)
   map.metadata_lane_count = specification.metadata_lane_count;
   map.data_lane_count = specification.data_lane_count;
   map.feature_version = specification.feature_version;
-  if (map.feature_version >= kFeatureVersion2) map.erasure_code = specification.erasure_code;
+  map.erasure_code = specification.erasure_code;
   map.replica_count = specification.replica_count;
   map.shards_per_node = specification.shards_per_node;
   map.chunk_groups_per_node = specification.chunk_groups_per_node;

@@ -37,7 +37,7 @@ struct ClusterSpecification {
   std::vector<Export> exports;
   // Tests start with a lower version, which the controller then raises.
   FeatureVersion feature_version = kNewestFeatureVersion;
-  // Tests use it for narrow codes on few nodes. It requires kFeatureVersion2.
+  // Tests use it for narrow codes on few nodes.
   std::optional<ErasureCode> erasure_code;
 };
 

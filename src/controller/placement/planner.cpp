@@ -27,12 +27,10 @@ std::vector<ShardInfo*> list_all_shards(ClusterMap& map) {
 }
 
 // Returns for how long `node` has been silent or had a hung metadata disk, or nothing if it works.
-std::optional<Duration> find_failure_duration(const ClusterMap& map, const NodeObservation& node) {
+std::optional<Duration> find_failure_duration(const NodeObservation& node) {
   if (node.status == nullptr) return node.silence;
   const auto failure = node.disk_failure_durations.find(node.status->disk);
-  // An older release does not read the chunks of a dead node.
-  if (failure == node.disk_failure_durations.end() || map.feature_version < kFeatureVersion3)
-    return std::nullopt;
+  if (failure == node.disk_failure_durations.end()) return std::nullopt;
   return node.status->disk_report.condition == DiskCondition::kStalled ? failure->second
                                                                        : Duration();
 }
@@ -41,7 +39,7 @@ void update_node_states(ClusterMap& map, const Observation& observation,
                         const ControllerOptions& options) {
   for (NodeInfo& node : map.nodes) {
     const std::optional<Duration> failure_duration =
-        find_failure_duration(map, observation.nodes[node.id.value]);
+        find_failure_duration(observation.nodes[node.id.value]);
     if (node.state == NodeState::kActive && failure_duration >= options.dead_node_timeout) {
       record_coverage("controller.node_dead");
       node.state = NodeState::kDead;
@@ -55,8 +53,7 @@ void update_node_states(ClusterMap& map, const Observation& observation,
 // map. Another shard therefore takes the place of one that may never elect a leader. A forced
 // recovery could leave two groups, because the missing disks may return.
 void abandon_if_stuck(const ClusterMap& map, const Observation& observation, ShardInfo& shard) {
-  if (map.feature_version < kFeatureVersion2 || shard.accepts_directories ||
-      shard.id == kControllerShard) {
+  if (shard.accepts_directories || shard.id == kControllerShard) {
     return;
   }
   for (size_t index = 0; index < shard.initial_disks.size(); ++index) {

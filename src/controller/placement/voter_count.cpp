@@ -10,9 +10,7 @@ namespace reelfs::controller {
 size_t choose_voter_count(const ClusterMap& map) {
   constexpr size_t kDefaultReplicaCount = 3;
   constexpr size_t kPreferredVoterCount = 5;
-  if (map.replica_count != kDefaultReplicaCount || map.feature_version < kFeatureVersion2) {
-    return map.replica_count;
-  }
+  if (map.replica_count != kDefaultReplicaCount) return map.replica_count;
   const std::vector<uint32_t> racks = number_failure_domains(map.nodes, DomainLevel::kOuter);
   const std::vector<uint32_t> machines = number_failure_domains(map.nodes, DomainLevel::kInner);
   std::map<uint32_t, std::set<uint32_t>> machines_by_rack;

@@ -17,7 +17,6 @@ Task<> SnapshotEpochs::refresh_epoch(client::Session& session, InodeId inode) {
   Observation& observation = observations_[tag];
   const TimePoint start_time = get_loop().get_time();
   if (start_time < observation.expiry_time) co_return;
-  // An earlier release refuses the request.
   const Result<SnapshotEpoch> epoch =
       co_await session.call(GetSnapshotEpochRequest{get_home_shard(inode), tag});
   observation.expiry_time = std::max(observation.expiry_time, start_time + kSnapshotEpochLifetime);

@@ -70,7 +70,7 @@ void record_buffered_listing(MountState& state, HandleId id) {
 
 // The right to list is checked at the open, but the servers check it for each page. So after a
 // chmod the listing continues as root, or, if that is squashed, with `listing_capability`. Without
-// one, as from a node of release 0.3.0, it has the rights of the directory's owner.
+// one, it has the rights of the directory's owner.
 Task<Result<std::span<const DirectoryEntry>>> read_open_directory(DirectoryHandle& handle,
                                                                   InodeId inode,
                                                                   Capability listing_capability,

@@ -124,10 +124,6 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   Credentials credentials = request.read_credentials();
   auto file = convert_stale_to_not_found(
       co_await request.get_session()->create_file(credentials, request.get_entry(name), options));
-  // A node of release 0.2.0 cannot decode the request.
-  if (options.is_anonymous && has_error(file, ErrorCode::kCorruptData)) {
-    co_return make_error(ErrorCode::kNotSupported);
-  }
   // Another client has created a symbolic link or a special file since the kernel's lookup.
   if (!options.is_exclusive && has_error(file, ErrorCode::kAlreadyExists)) {
     if (co_await try_begin_create_retry(request, name))

@@ -120,7 +120,7 @@ Task<Result<UploadResponse>> DataPath::upload_data(UploadRequest request) {
   CO_ASSIGN_OR_RETURN(
       const SessionId session,
       check_required_token(router_.get_map(), request.inode, request.token, kAccessWrite));
-  CO_RETURN_IF_ERROR(check_upload(router_.get_map(), request));
+  CO_RETURN_IF_ERROR(check_upload(request));
   CO_ASSIGN_OR_RETURN(const metadata::file::ExtentList extents,
                       co_await store_upload(pending_writes_, request));
   reach_crash_point("gateway.upload_stored");

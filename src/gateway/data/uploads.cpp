@@ -42,18 +42,14 @@ ExtentList map_ranges_to_chunks(const std::vector<FileRange>& ranges,
 
 // A gateway forwards a piece when it has all of it, so pieces are only as large as stripes need.
 uint32_t select_upload_size(const ClusterMap& map) {
-  if (map.feature_version < kFeatureVersion2) return 0;
   const bool has_stripes = std::ranges::any_of(map.chunk_groups, [](const ChunkGroupInfo& group) {
     return group.storage_class == StorageClass::kBulkEncoded;
   });
   return has_stripes ? chunk::kMaximumStripeSize : chunk::kMaximumChunkSize;
 }
 
-Status check_upload(const ClusterMap& map, const UploadRequest& request) {
+Status check_upload(const UploadRequest& request) {
   constexpr uint64_t kWindowSize = UploadRequest::kWindowSize;
-  if (map.feature_version < kFeatureVersion2) {
-    return make_error(ErrorCode::kNotSupported, "an upload requires feature version 2");
-  }
   if (request.ranges.empty()) return make_error(ErrorCode::kInvalidArgument, "ranges is empty");
   RETURN_IF_ERROR(check_count("ranges", request.ranges.size(), UploadRequest::kMaximumRangeCount));
   uint64_t previous_end = request.ranges.front().offset / kWindowSize * kWindowSize;

@@ -12,7 +12,7 @@ namespace reelfs::gateway {
 
 // Returns ClusterFeatures::upload_size.
 [[nodiscard]] uint32_t select_upload_size(const ClusterMap& map);
-Status check_upload(const ClusterMap& map, const UploadRequest& request);
+Status check_upload(const UploadRequest& request);
 // Writes the chunks of a checked request, which must outlive the task.
 Task<Result<metadata::file::ExtentList>> store_upload(PendingWrites& writes,
                                                       const UploadRequest& request);

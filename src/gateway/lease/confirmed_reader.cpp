@@ -30,7 +30,7 @@ Task<Result<Attributes>> ConfirmedReader::read_value(ConfirmedReadRequest reques
 
 bool ConfirmedReader::prepare_broker() {
   if (broker_.is_registered()) return true;
-  if (router_.get_map().feature_version >= kFeatureVersion2) broker_.request_confirmation();
+  broker_.request_confirmation();
   return false;
 }
 

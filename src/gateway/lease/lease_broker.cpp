@@ -39,8 +39,6 @@ LeaseBroker::LeaseBroker(ShardRouter& router, const metadata::Options& options)
 
 Task<Result<RecallBatch>> LeaseBroker::renew_lease(RenewLeaseRequest request,
                                                    RecallSender send_recalls) {
-  if (router_.get_map().feature_version < kFeatureVersion2)
-    co_return make_error(ErrorCode::kUnavailable, "leases require feature version 2");
   const TimePoint arrival_time = get_loop().get_time();
   acknowledge_recalls({request.holder, request.acknowledged_count});
   if (!has_holder(request.holder) || !is_bug_planted("lease.renewal_skips_confirmation")) {

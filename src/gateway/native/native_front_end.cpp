@@ -33,28 +33,11 @@ Task<Result<Response>> convert_response(ClientAccess access, Task<Result<Respons
   co_return response;
 }
 
-template <typename Response>
-Task<Result<Response>> clamp_response_times(Task<Result<Response>> task) {
-  Result<Response> response = co_await task;
-  if (!response) co_return response;
-  visit_response_attributes(*response, [](Attributes& attributes) {
-    attributes.access_time = clamp_to_wall_time(attributes.access_time);
-    attributes.modification_time = clamp_to_wall_time(attributes.modification_time);
-  });
-  co_return response;
-}
-
 Task<Result<ClusterFeatures>> get_cluster_features(const ShardRouter& router) {
-  const FeatureVersion version = router.get_map().feature_version;
-  co_return ClusterFeatures{.has_wide_times = version >= kFeatureVersion2,
-                            .has_held_directories = version >= kFeatureVersion2,
-                            .has_leases = version >= kFeatureVersion2,
+  co_return ClusterFeatures{.has_wide_times = true,
+                            .has_held_directories = true,
+                            .has_leases = true,
                             .upload_size = select_upload_size(router.get_map())};
-}
-
-Task<Result<ObsoletePollRequest::Response>> answer_obsolete_poll(bool is_final) {
-  if (!is_final) co_await sleep_for(ObsoletePollRequest::kMaximumWait);
-  co_return ObsoletePollRequest::Response();
 }
 
 // Returns the part of a request that is measured.
@@ -213,7 +196,6 @@ Task<Result<Response>> refuse_mutation(const ShardRouter& router, Gateway& gatew
   if (!access.admit_request(request)) co_return make_error(std::move(error));
   CO_RETURN_IF_ERROR(co_await record_refusal(gateway, request, std::move(error)));
   Task<Result<Response>> replay = gateway.execute_request(request);
-  if (!request.capabilities.accepts_wide_times) replay = clamp_response_times(std::move(replay));
   if (access.is_confined()) replay = convert_response(access, std::move(replay));
   co_return co_await replay;
 }
@@ -254,14 +236,8 @@ Task<Result<Response>> execute_admitted_request(Gateway& gateway, Request&& requ
   ActivityMeter& meter = gateway.get_meter();
   if constexpr (!kManagesLeases)
     meter.count_request(get_operation(request), call.identity->name, *call.peer_address);
-  [[maybe_unused]] bool clamps_times = false;
-  if constexpr (ResponseWithAttributes<Response>)
-    clamps_times = !request.capabilities.accepts_wide_times;
   Task<Result<Response>> task =
       start_request(gateway, std::forward<Request>(request), access, call);
-  if constexpr (ResponseWithAttributes<Response>) {
-    if (clamps_times) task = clamp_response_times(std::move(task));
-  }
   if constexpr (!kManagesLeases) task = meter.measure_call(Operation::kMethod, std::move(task));
   if (access == nullptr || (!kCreatesSession && !access->is_confined())) return task;
   return convert_response(*access, std::move(task));
@@ -373,10 +349,6 @@ void register_requests(ShardRouter& router, Gateway& gateway) {
 }  // namespace
 
 void register_native_front_end(ShardRouter& router, Gateway& gateway) {
-  router.get_endpoint().register_handler<ObsoletePollRequest>(
-      PeerRole::kClient, [](const ObsoletePollRequest& request, rpc::CallContext) {
-        return answer_obsolete_poll(request.is_final);
-      });
   router.get_endpoint().register_handler<GetClusterFeaturesRequest>(
       PeerRole::kClient, [&router](GetClusterFeaturesRequest, rpc::CallContext) {
         return get_cluster_features(router);

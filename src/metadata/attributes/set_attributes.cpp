@@ -6,13 +6,12 @@
 
 namespace reelfs::metadata::file {
 
-Status prepare_inline_truncation(const ShardLeader& leader, storage::View& view, InodeId inode,
-                                 uint32_t size, ContentEditor& editor) {
-  Status status = check_space_for_rewrite(leader, view, make_inline_key(inode), size);
-  if (leader.get_router().get_map().feature_version < kFeatureVersion3)
-    return status || !may_free_chunks(leader, view, inode) ? status : Status();
-  if (!status || should_force_path("file.hide_inline_data")) editor.hide_inline_data(size);
-  return {};
+void prepare_inline_truncation(const ShardLeader& leader, storage::View& view, InodeId inode,
+                               uint32_t size, ContentEditor& editor) {
+  if (!check_space_for_rewrite(leader, view, make_inline_key(inode), size) ||
+      should_force_path("file.hide_inline_data")) {
+    editor.hide_inline_data(size);
+  }
 }
 
 Task<Result<Attributes>> set_attributes(ShardLeader& leader, SetAttributesRequest request) {
@@ -21,8 +20,8 @@ Task<Result<Attributes>> set_attributes(ShardLeader& leader, SetAttributesReques
       [&](storage::View& view, InodeRow& row, ContentEditor& editor) -> Result<Attributes> {
         RETURN_IF_ERROR(apply_attribute_changes(request, leader.make_change_context(), row));
         if (request.size && *request.size < row.inline_size) {
-          RETURN_IF_ERROR(prepare_inline_truncation(leader, view, request.inode,
-                                                    static_cast<uint32_t>(*request.size), editor));
+          prepare_inline_truncation(leader, view, request.inode,
+                                    static_cast<uint32_t>(*request.size), editor);
         }
         if (request.size) RETURN_IF_ERROR(editor.set_size(*request.size));
         return make_attributes(request.inode, row);

@@ -4,7 +4,6 @@
 
 #include "metadata/content/content_rows.h"
 #include "metadata/file/options.h"
-#include "topology/feature_version.h"
 
 namespace reelfs::metadata::file {
 
@@ -38,7 +37,6 @@ class ContentEditor {
   [[nodiscard]] bool can_write_inline(ByteRange range) const;
   // Requires can_write_inline.
   void write_inline(uint64_t offset, const Bytes& data);
-  [[nodiscard]] bool has_tail() const { return !row_.tail.data.empty(); }
   [[nodiscard]] bool can_write_tail(ByteRange range) const;
   // Requires can_write_tail.
   void write_tail(uint64_t offset, const Bytes& data);
@@ -50,7 +48,7 @@ class ContentEditor {
   Status erase_range(ByteRange range);
   Status set_size(uint64_t size);
   // Makes the inline data from `size` on a hole, without a change of its row that a snapshot would
-  // have to copy. Requires size < inline_size and feature version 3.
+  // have to copy. Requires size < inline_size.
   void hide_inline_data(uint32_t size);
   // Frees the bytes that hide_inline_data has left in the row.
   void trim_inline_row() { store_inline_data(reader_.load_inline_data()); }
@@ -63,8 +61,7 @@ class ContentEditor {
   void commit_compaction(const ExtentList& source, const Extent& compacted,
                          bool retains_old_chunks);
   // See apply_rewrite. It leaves `row` unchanged.
-  void commit_rewrite(const ExtentList& source, const std::vector<chunk::ChunkReference>& chunks,
-                      FeatureVersion feature_version);
+  void commit_rewrite(const ExtentList& source, const std::vector<chunk::ChunkReference>& chunks);
 
  private:
   Status block_edit();

@@ -23,9 +23,8 @@ uint64_t count_unallocated_bytes(const InodeRow& row, ByteRange range) {
 }
 
 Status store_data(const CommitWriteRequest& request, ByteRange range, storage::View& view,
-                  FeatureVersion feature_version, ContentEditor& editor) {
-  if (!request.write.data.empty() && editor.can_write_tail(range) &&
-      (feature_version >= kFeatureVersion2 || editor.has_tail())) {
+                  ContentEditor& editor) {
+  if (!request.write.data.empty() && editor.can_write_tail(range)) {
     editor.write_tail(range.begin, request.write.data);
     return {};
   }
@@ -110,11 +109,10 @@ Task<Result<WriteResponse>> commit_write(ShardLeader& leader, CommitWriteRequest
                          make_writable_range(write.offset.value_or(row.size), length));
         if (!range.is_empty() || request.chunk || !request.uploaded_extents.empty()) {
           RETURN_IF_ERROR(check_available_space(leader));
-          const ChangeContext context = leader.make_change_context();
           RETURN_IF_ERROR(request.uploaded_extents.empty()
-                              ? store_data(request, range, view, context.feature_version, editor)
+                              ? store_data(request, range, view, editor)
                               : store_uploads(request.uploaded_extents, view, editor));
-          record_content_change(row, write.credentials, context);
+          record_content_change(row, write.credentials, leader.make_change_context());
         }
         return WriteResponse{make_attributes(write.inode, row), range.begin};
       });
@@ -139,8 +137,8 @@ Task<Result<Attributes>> allocate_range(ShardLeader& leader, AllocateRequest req
             RETURN_IF_ERROR(check_space_for_rewrite(leader, view, make_inline_key(request.inode),
                                                     row.inline_size));
           } else if (range.begin < row.inline_size) {
-            RETURN_IF_ERROR(prepare_inline_truncation(leader, view, request.inode,
-                                                      static_cast<uint32_t>(range.begin), editor));
+            prepare_inline_truncation(leader, view, request.inode,
+                                      static_cast<uint32_t>(range.begin), editor);
           }
           // Only a compaction limits the extents that holes create, and it needs space.
           if (would_exceed_extent_limit(ContentReader(view, request.inode, row), range,

@@ -43,7 +43,7 @@ struct CommitWriteRequest {
   // The durable chunk that holds the data, or the final error of writing it. The shard records the
   // error as the reply, so that no other copy of the request takes effect afterwards.
   std::optional<Result<chunk::ChunkReference>> chunk;
-  // Instead of both forms of the data; see WriteRequest::upload_receipts. From feature version 2.
+  // Instead of both forms of the data; see WriteRequest::upload_receipts.
   std::vector<Extent> uploaded_extents;
 };
 

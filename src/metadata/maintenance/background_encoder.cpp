@@ -25,13 +25,10 @@ Task<Status> BackgroundEncoder::run_rounds() {
   const Duration delay = leader_.get_options().files.encoding_delay;
   while (true) {
     const TimePoint start_time = get_loop().get_time() + delay;
-    CO_ASSIGN_OR_RETURN(const bool has_queue,
-                        co_await leader_.get_leadership().evaluate_step(
-                            std::bind_front(&BackgroundEncoder::update_state, this)));
-    if (has_queue) {
-      CO_RETURN_IF_ERROR(co_await read_queue());
-      CO_RETURN_IF_ERROR(co_await queue_old_blocks(start_time));
-    }
+    CO_RETURN_IF_ERROR(co_await leader_.get_leadership().evaluate_step(
+        std::bind_front(&BackgroundEncoder::update_state, this)));
+    CO_RETURN_IF_ERROR(co_await read_queue());
+    CO_RETURN_IF_ERROR(co_await queue_old_blocks(start_time));
     co_await sleep_for(std::max(Duration(), start_time - get_loop().get_time()));
     failure_count_ = 0;
     std::vector<Task<>> workers;
@@ -42,14 +39,13 @@ Task<Status> BackgroundEncoder::run_rounds() {
   }
 }
 
-Result<bool> BackgroundEncoder::update_state(storage::View& view) {
+Status BackgroundEncoder::update_state(storage::View& view) {
   const ClusterMap& map = leader_.get_router().get_map();
   const auto stored_state = view.get_row<EncoderState>(Key(Table::kEncoderState));
   EncoderState state = stored_state.value_or(EncoderState());
   // An earlier leader may have had a newer map.
   storage_ = map.version.value < state.map_version ? state.storage : describe_bulk_storage(map);
-  if (storage_ == state.storage && (stored_state || map.feature_version < kFeatureVersion3))
-    return stored_state.has_value();
+  if (storage_ == state.storage && stored_state) return {};
   if (requires_scan(state.storage, storage_)) state.scan_cursor.emplace(Key(Table::kBlock));
   const uint64_t minimum_file_size =
       !stored_state && storage_ == BulkStorage()
@@ -57,7 +53,7 @@ Result<bool> BackgroundEncoder::update_state(storage::View& view) {
           : std::min(chunk_options_.minimum_bulk_bytes, chunk_options_.minimum_stripe_bytes);
   view.put_row(Key(Table::kEncoderState),
                EncoderState{storage_, map.version.value, minimum_file_size, state.scan_cursor});
-  return true;
+  return {};
 }
 
 Task<Status> BackgroundEncoder::read_queue() {
@@ -181,7 +177,7 @@ Task<Status> BackgroundEncoder::convert_window(QueuedWindow window) {
     Result<InodeRow> row = load_inode(view, inode);
     if (row && is_chunk_committable(load_write_epochs(view), chunks.front().id)) {
       ContentEditor(view, inode, *row, leader_.get_options().files, outcome)
-          .commit_rewrite(plan.source, chunks, leader_.get_router().get_map().feature_version);
+          .commit_rewrite(plan.source, chunks);
     }
     plan_or_dequeue(view, window.id);
     return {};

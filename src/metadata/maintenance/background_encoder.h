@@ -25,8 +25,8 @@ class BackgroundEncoder {
     uint64_t change_counter = 0;
   };
 
-  // Adapts the EncoderState to the map. Returns whether the row exists.
-  Result<bool> update_state(storage::View& view);
+  // Adapts the EncoderState to the map.
+  Status update_state(storage::View& view);
   Task<Status> read_queue();
   // Continues the scan of old blocks, if there is one, until `deadline`.
   Task<Status> queue_old_blocks(TimePoint deadline);

@@ -31,8 +31,7 @@ struct BulkStorage {
   friend bool operator==(const BulkStorage&, const BulkStorage&) = default;
 };
 
-// Changes are queued only if this row exists. It is created when the cluster gets bulk storage
-// or feature version 3.
+// Changes are queued only if this row exists. The encoder creates it in its first round.
 struct EncoderState {
   // As of `map_version`.
   BulkStorage storage;

@@ -3,7 +3,6 @@
 #include "metadata/content/content_rows.h"
 #include "metadata/leader_context.h"
 #include "runtime/test_hooks.h"
-#include "topology/feature_version.h"
 
 namespace reelfs::metadata::file {
 namespace {
@@ -29,7 +28,6 @@ void ReplacedChunkReleaser::add_chunks(const std::vector<chunk::ChunkReference>&
 }
 
 bool ReplacedChunkReleaser::can_retain_chunks(InodeId inode, uint64_t allocated_bytes) const {
-  if (leader_.get_router().get_map().feature_version < kFeatureVersion3) return false;
   const auto entry = retained_bytes_.find(inode);
   return entry == retained_bytes_.end() || entry->second / kRetentionLimitFactor < allocated_bytes;
 }

@@ -27,9 +27,7 @@ struct ClientRow {
   std::optional<SessionRecord> last_created_session;
   std::vector<SessionRecord> sessions;
   bool has_completed_reclaim = false;
-  // From feature version 2.
   bool lacks_callbacks = false;
-  // The following fields are from feature version 3.
   std::string host;
   ConnectionEpoch connection_epoch;
   bool accepts_change_type = false;

@@ -21,12 +21,10 @@ struct LockState {
   // The result of the recorded changes. The inode's shard may differ until the front end has
   // repeated or undone an overtaken change.
   file::LockList locks;
-  // From feature version 3.
   uint32_t overtaken_lock_count = 0;
-  // Covers every change since the first with an expected_version, oldest first. From feature
-  // version 3.
+  // Covers every change since the first with an expected_version, oldest first.
   std::vector<ChangedRange> changed_ranges;
-  // The following fields are from feature version 3. These locks have no later recorded change.
+  // These locks have no later recorded change.
   file::LockList overtaken_locks;
   uint32_t running_undo_count = 0;
   uint32_t finished_undo_count = 0;

@@ -42,7 +42,7 @@ struct CallbackState {
   CallbackTarget target;
   // The last sequence of slot 0 that the client is known to have received.
   uint32_t used_sequence = 0;
-  // Where the back channel was last bound. From feature version 3.
+  // Where the back channel was last bound.
   std::optional<NodeId> node;
 };
 
@@ -56,7 +56,6 @@ struct SessionRecord {
   std::vector<uint64_t> slot_checkpoints;
   // The client that this session's creation ended, or SessionId().
   SessionId previous_boot;
-  // From feature version 2.
   std::optional<CallbackState> callbacks;
 };
 
@@ -76,11 +75,11 @@ struct ExchangeIdRequest {
   bool is_update = false;
   // Shown to administrators.
   std::string client_name;
-  // From feature version 2. The client's sessions get no back channel.
+  // The client's sessions get no back channel.
   bool lacks_callbacks = false;
-  // From feature version 3. The client's IP address.
+  // The client's IP address.
   std::string host;
-  // From feature version 3. The client decodes change_attr_type with minor version 1 too.
+  // The client decodes change_attr_type with minor version 1 too.
   bool accepts_change_type = false;
 };
 
@@ -95,7 +94,6 @@ struct CreateNfsSessionRequest {
   UserId principal;
   NfsChannelAttributes fore_channel;
   NfsChannelAttributes back_channel;
-  // From feature version 2.
   std::optional<CallbackTarget> callback_target;
 };
 
@@ -135,7 +133,7 @@ struct CheckpointSlotRequest {
   uint64_t sequence = 0;
 };
 
-// Returns the state after the changes, if any. From feature version 2.
+// Returns the state after the changes, if any.
 struct UpdateCallbackStateRequest {
   static constexpr MethodId kMethod{520};
   using Response = CallbackState;
@@ -144,7 +142,6 @@ struct UpdateCallbackStateRequest {
   // Ignored unless it follows the logged one.
   std::optional<uint32_t> used_sequence;
   std::optional<CallbackTarget> target;
-  // From feature version 3.
   std::optional<NodeId> node;
 };
 
@@ -179,7 +176,7 @@ struct PinResultRequest {
   Result<Bytes> result;
 };
 
-// Starts the client's next epoch, and fences its announced mutations. From feature version 3.
+// Starts the client's next epoch, and fences its announced mutations.
 struct AttachConnectionRequest {
   static constexpr MethodId kMethod{522};
   using Response = ConnectionEpoch;
@@ -190,7 +187,7 @@ struct AttachConnectionRequest {
 };
 
 // Returns the client's epoch. If that is `epoch`, the mutation `id` is logged and may be sent; see
-// PendingMutations. From feature version 3.
+// PendingMutations.
 struct AnnounceMutationRequest {
   static constexpr MethodId kMethod{523};
   using Response = ConnectionEpoch;
@@ -233,7 +230,7 @@ struct AddOpenRequest {
   InodeId inode;
   LockOwnerId owner;
   ShareMode mode;
-  // From feature version 3: that of the file handle, because each handle of an inode has its own
+  // That of the file handle, because each handle of an inode has its own
   // opens (RFC 8881, section 9.9). InodeId() matches any handle.
   InodeId export_root;
 };
@@ -252,8 +249,7 @@ struct HoldQuery {
   RequestId open_id;
 };
 
-// Returns each inode that its client open_id.session has open, or may still open with open_id. From
-// feature version 3.
+// Returns each inode that its client open_id.session has open, or may still open with open_id.
 struct FindHeldInodesRequest {
   static constexpr MethodId kMethod{526};
   using Response = std::vector<InodeId>;
@@ -261,7 +257,7 @@ struct FindHeldInodesRequest {
   std::vector<HoldQuery> queries;
 };
 
-// Returns whether `client` has `inode` open with any bit of `share_access`. From feature version 3.
+// Returns whether `client` has `inode` open with any bit of `share_access`.
 struct HasOpenRequest {
   static constexpr MethodId kMethod{528};
   using Response = bool;
@@ -272,7 +268,6 @@ struct HasOpenRequest {
 };
 
 // Sent to the inode's shard. Returns InodeRow::link_directory, or InodeId() for a reclaimed inode.
-// From feature version 3.
 struct ReadLinkDirectoryRequest {
   static constexpr MethodId kMethod{529};
   using Response = InodeId;
@@ -351,7 +346,7 @@ struct LockTarget {
   // The number of the open's state.
   uint32_t open_number = 0;
   LockOwnerId owner;
-  // For callbacks. From feature version 2.
+  // For callbacks.
   std::string owner_name;
   // Only in the response to a PrepareLockRequest with returns_version.
   std::optional<LockStateVersion> version;
@@ -369,7 +364,6 @@ struct PrepareLockRequest {
   LockType type = LockType::kUnlock;
   // See LockTarget.
   std::string new_owner_name;
-  // From feature version 3.
   bool returns_version = false;
 };
 
@@ -386,13 +380,13 @@ struct RecordLockRequest {
   std::string owner_name;
   // From before the change. If a change of the same bytes was recorded since, the inode's shard may
   // have made the two in either order. The request then fails with NFS4ERR_OLD_STATEID, and the
-  // sender must repeat its change. From feature version 3.
+  // sender must repeat its change.
   std::optional<LockStateVersion> expected_version;
 };
 
 // For a LOCK that has failed after an overtaken attempt. Returns the changes that restore the
 // owner's recorded locks in the range of `lock`. Every change of the owner counts as overtaken
-// until the sender has made them and has sent is_finished. From feature version 3.
+// until the sender has made them and has sent is_finished.
 struct UndoLockRequest {
   static constexpr MethodId kMethod{527};
   using Response = std::vector<FileLock>;

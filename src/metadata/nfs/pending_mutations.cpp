@@ -45,9 +45,6 @@ Task<> PendingMutations::run_timeouts() {
 }
 
 Task<Status> PendingMutations::fence_mutations(std::vector<MutationKey> keys) {
-  // This node may learn of the feature version after the front end.
-  if (leader_.get_router().get_map().feature_version < kFeatureVersion3)
-    co_return make_error(ErrorCode::kUnavailable);
   std::erase_if(keys, [&](const MutationKey& key) { return !entries_.contains(key); });
   std::vector<Task<Result<rpc::Empty>>> calls;
   calls.reserve(keys.size());

@@ -28,8 +28,7 @@ Task<Result<Attributes>> plan_link(Planner& planner, const LinkRequest& request,
     attributes = confirmed.at(0).value_or(attributes);
   }
 
-  planner.get_plan().add_effect(
-      shard, AddToLinkCount{request.inode, 1, planner.make_link_directory(entry.name.directory)});
+  planner.get_plan().add_effect(shard, AddToLinkCount{request.inode, 1, entry.name.directory});
   const LinkId link = assign_replacement_flag(LinkId(get_loop().generate_random()), false);
   planner.set_entry(entry, EntryTarget{request.inode, row.type, link});
   ++attributes.link_count;

@@ -127,10 +127,6 @@ Task<Result<ObservedEntry>> Planner::read_entry(HashedName name) {
   co_return ObservedEntry{shard, std::move(name), state};
 }
 
-InodeId Planner::make_link_directory(InodeId directory) const {
-  return leader_.get_router().get_map().feature_version >= kFeatureVersion3 ? directory : InodeId();
-}
-
 Task<Result<ObservedEntry>> Planner::read_rename_source(HashedName name,
                                                         const Credentials& credentials,
                                                         InodeId destination_directory) {
@@ -140,16 +136,16 @@ Task<Result<ObservedEntry>> Planner::read_rename_source(HashedName name,
       should_force_path("metadata.peek_rename_source")) {
     co_return co_await read_entry(std::move(name));
   }
-  const InodeId link_directory = make_link_directory(destination_directory);
   const Result<RenameSource> source = co_await leader_.get_router().call_leader(
-      shard, PrepareRenameSourceRequest{attempt_.get_id(), age_, credentials, name, link_directory},
+      shard,
+      PrepareRenameSourceRequest{attempt_.get_id(), age_, credentials, name, destination_directory},
       kPrepareTimeout);
   // A copy of the request may have left an intent, which must not belong to this attempt.
   if (!source.has_value() || !source->intent) attempt_.abandon_id();
   if (!source.has_value()) co_return co_await read_entry(std::move(name));
   if (source->intent)
     attempt_.adopt_intent(*source->intent,
-                          make_source_steps(shard, name, source->state, link_directory));
+                          make_source_steps(shard, name, source->state, destination_directory));
   plan_.add_check(shard, CheckEntry{name, source->state});
   co_return ObservedEntry{shard, std::move(name), source->state};
 }

@@ -49,9 +49,6 @@ class Planner {
 
   void set_entry(const ObservedEntry& entry, const std::optional<EntryTarget>& target);
 
-  // Returns `directory` as a value of InodeRow::link_directory, or InodeId() before feature
-  // version 3.
-  [[nodiscard]] InodeId make_link_directory(InodeId directory) const;
   [[nodiscard]] ShardLeader& get_leader() const { return leader_; }
   // The time that the earlier attempts of the mutation have taken.
   [[nodiscard]] Duration get_retry_time() const { return retry_time_.value_or(Duration()); }

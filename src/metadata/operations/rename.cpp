@@ -55,9 +55,8 @@ Task<Status> plan_move(Planner& planner, const Credentials& credentials, const E
   planner.set_entry(destination, EntryTarget{target.inode, target.type, link});
   const ShardId shard = get_home_shard(target.inode);
   if (!is_directory_target(target) || old_directory == destination.name.directory) {
-    planner.get_plan().add_effect(
-        shard,
-        AddToLinkCount{target.inode, 0, planner.make_link_directory(destination.name.directory)});
+    planner.get_plan().add_effect(shard,
+                                  AddToLinkCount{target.inode, 0, destination.name.directory});
     co_return {};
   }
   planner.get_plan().add_effect(shard, SetParent{target.inode, destination.name.directory});

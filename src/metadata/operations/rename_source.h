@@ -16,7 +16,7 @@ struct RenameSource {
   std::optional<IntentId> intent;
 };
 
-// A PeekEntryRequest that is also a PrepareRequest if possible. Earlier releases refuse it.
+// A PeekEntryRequest that is also a PrepareRequest if possible.
 struct PrepareRenameSourceRequest {
   static constexpr MethodId kMethod{405};
   using Response = RenameSource;

@@ -26,7 +26,7 @@ Task<EncodedReply> plan_directory_attributes(Planner& planner,
     snapshot.partition_shards.clear();
   }
   bool overrides_partition_times = false;
-  if (effect.modification_time && context.feature_version >= kFeatureVersion2) {
+  if (effect.modification_time) {
     effect.uses_commit_time = !request.modification_time->time;
     overrides_partition_times = !effect.uses_commit_time && row.layout_version != LayoutVersion();
   }

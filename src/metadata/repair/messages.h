@@ -1,5 +1,5 @@
 // The requests of `fsck --repair`. Each is one transaction that verifies its own precondition, so
-// it is safe to repeat and to run beside clients. They require kFeatureVersion2.
+// it is safe to repeat and to run beside clients.
 #pragma once
 
 #include <optional>

@@ -46,13 +46,6 @@ Task<Result<rpc::Empty>> fence_sessions(ShardLeader& leader, FenceSessionsReques
   return leader.get_sessions().get_fence().fence_sessions(std::move(request));
 }
 
-Task<Result<IntervalSet>> list_expired_sessions(ShardLeader& leader,
-                                                ListExpiredSessionsRequest /*request*/) {
-  // A deposed leader would not know the sessions that its successor has ended.
-  CO_RETURN_IF_ERROR(co_await leader.get_leadership().confirm_step({}));
-  co_return get_registry(leader).list_expired_sessions();
-}
-
 Task<Result<IntervalSet>> end_sessions(ShardLeader& leader, EndSessionsRequest request) {
   CO_RETURN_IF_ERROR(co_await get_registry(leader).end_all_sessions(request.recovery_nonce));
   co_return get_registry(leader).list_expired_sessions();
@@ -69,7 +62,6 @@ void register_handlers(MetadataService& service) {
   service.register_handler(&list_sessions, PeerRole::kAdministrator);
   service.register_handler(&retain_inode);
   service.register_handler(&fence_sessions);
-  service.register_handler(&list_expired_sessions);
   service.register_handler(&end_sessions);
 }
 

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kMaximumIdleSessionRowCount = 16384;
 
 struct ExpiryClockRow {
-  // Only release 0.2.0 reads it.
+  // Unused.
   Term term;
   Duration time{};
 };

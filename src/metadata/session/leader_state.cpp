@@ -10,8 +10,6 @@ Task<Status> LeaderState::recover_state() {
     leader_.spawn_task(registry_.run_expiry());
     leader_.spawn_task(broadcaster_.run_broadcasts());
   }
-  for (uint32_t home = 0; home < leader_.get_router().get_map().session_shard_count; ++home)
-    leader_.spawn_task(fence_.fetch_expired_sessions(ShardId(home)));
   CO_RETURN_IF_ERROR(co_await fence_.resume_recovery());
   leader_.spawn_task(fence_.run_purges());
   leader_.spawn_task(reclaimer_.run_cycles());

@@ -21,14 +21,10 @@ struct FenceSessionsRequest {
   IntervalSet expired_sessions;
 };
 
-// From each new leader to every home shard. Only in feature version 2.
-struct ListExpiredSessionsRequest {
-  static constexpr MethodId kMethod{456};
-  using Response = IntervalSet;
-};
+// Method 456 is reserved.
 
 // From a shard to every home shard after its forced recovery, which can discard the locks of any
-// session. Ends all sessions, and returns the expired ones. From feature version 3.
+// session. Ends all sessions, and returns the expired ones.
 struct EndSessionsRequest {
   static constexpr MethodId kMethod{457};
   using Response = IntervalSet;

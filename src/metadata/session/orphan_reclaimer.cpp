@@ -253,15 +253,9 @@ Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
             newly_deferred_inodes[inode] = row->change_counter;
           continue;
         }
-        const bool can_reclaim_partly =
-            leader_.get_router().get_map().feature_version >= kFeatureVersion3;
-        if (row && row->link_count == 0 && !has_space_to_reclaim(leader_, view, inode, *row) &&
-            (can_reclaim_partly || !may_free_chunks(leader_, view, inode))) {
+        if (row && row->link_count == 0 && !has_space_to_reclaim(leader_, view, inode, *row)) {
           record_coverage("session.reclamation_awaits_space");
-          if (can_reclaim_partly) {
-            file::reclaim_blocks(view, inode, std::move(*row), leader_.get_options().files,
-                                 outcome);
-          }
+          file::reclaim_blocks(view, inode, std::move(*row), leader_.get_options().files, outcome);
           has_held_orphans_ = true;
           continue;
         }

@@ -34,19 +34,6 @@ Task<Result<rpc::Empty>> SessionFence::fence_sessions(FenceSessionsRequest reque
   co_return co_await leader_.get_leadership().execute_step(add_sessions);
 }
 
-Task<> SessionFence::fetch_expired_sessions(ShardId home_shard) {
-  ShardRouter& router = leader_.get_router();
-  Backoff backoff(kFirstFetchRetryDelay, leader_.get_options().sessions.tick_interval);
-  while (router.get_map().feature_version < kFeatureVersion3) {
-    // The previous leader may have had a newer map.
-    if (router.get_map().feature_version >= kFeatureVersion2) {
-      auto sessions = co_await router.call_leader(home_shard, ListExpiredSessionsRequest());
-      if (sessions && co_await fence_sessions({home_shard, std::move(*sessions)})) co_return;
-    }
-    co_await sleep_for(backoff.take_delay());
-  }
-}
-
 Task<Status> SessionFence::resume_recovery() {
   if (raft::get_recovery_epoch(leader_.get_leadership().get_term()) == 0) co_return Status();
   CO_ASSIGN_OR_RETURN(const auto rows, co_await leader_.scan_table(Table::kUnfencedHomeShard));

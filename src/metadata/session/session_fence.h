@@ -24,9 +24,6 @@ class SessionFence {
   Task<Result<bool>> repeat_purge(SessionId session);
   // Runs for the whole term, and begins with the sessions that earlier leaders left.
   Task<Status> run_purges();
-  // Recovers the sessions that a leader of release 0.3.0 has fenced without logging it. Retries
-  // until it succeeds. After an upgrade, the new leader of each home shard sends them all.
-  Task<> fetch_expired_sessions(ShardId home_shard);
   // Starts to end and fence all sessions from before a forced recovery of this shard, unless an
   // earlier leader has finished that. Until then they change no file and no lock here.
   Task<Status> resume_recovery();

@@ -50,8 +50,7 @@ Task<Status> SessionRegistry::load_idle_times() {
     record_coverage("session.idle_time_inherited");
     position->second.last_contact_time = contact_time;
   }
-  // A next leader of release 0.2.0 uses the rows only if this term has written the clock.
-  co_return co_await store_idle_times();
+  co_return Status();
 }
 
 // The shorter wait at the start of a term makes short terms count too.

@@ -201,18 +201,6 @@ bool History::has_retained_value(storage::View& view, std::string_view key) cons
   return !list_retained_values(view, key).empty();
 }
 
-uint64_t History::count_bytes_added_after_snapshots(storage::View& view, InodeId inode,
-                                                    const InodeRow& row) const {
-  const Key key = make_inode_key(inode);
-  if (row.link_count > 0 && would_copy_row(view, key)) return 0;
-  uint64_t retained_bytes = 0;
-  for (const Bytes& value : list_retained_values(view, key)) {
-    const auto retained = storage::decode_row<InodeRow>(value);
-    if (retained.link_count > 0) retained_bytes = retained.allocated_bytes;
-  }
-  return row.allocated_bytes - std::min(row.allocated_bytes, retained_bytes);
-}
-
 bool History::is_unlinked_everywhere(storage::View& view, InodeId inode) const {
   const auto has_link = [](const Bytes& value) {
     return storage::decode_row<InodeRow>(value).link_count > 0;

@@ -66,9 +66,6 @@ class History final : public storage::RowInterceptor {
                                     const std::optional<Bytes>& value = std::nullopt) const;
   // True if a snapshot has a value of `key` that has since been replaced or erased.
   [[nodiscard]] bool has_retained_value(storage::View& view, std::string_view key) const;
-  // Returns the growth of `row`'s allocated_bytes since the last snapshot with a link to `inode`.
-  [[nodiscard]] uint64_t count_bytes_added_after_snapshots(storage::View& view, InodeId inode,
-                                                           const InodeRow& row) const;
   // True if a snapshot reads `row`. `previous_epoch` is that of the key's preceding history row, or
   // 0.
   [[nodiscard]] bool is_row_needed(const HistoryRow& row, SnapshotEpoch previous_epoch) const;

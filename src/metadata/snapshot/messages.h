@@ -1,5 +1,5 @@
 // The barrier that makes a snapshot consistent. No shard leaves it before all have entered, so
-// there is an instant at which every shard has its logged state. From feature version 2.
+// there is an instant at which every shard has its logged state.
 #pragma once
 
 #include "rpc/method.h"

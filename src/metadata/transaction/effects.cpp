@@ -223,8 +223,7 @@ class EffectWriter {
     const std::optional<EntryTarget> old_target = find_target(bucket, name);
     update_bucket(bucket, name, target);
     if (old_target && target) {
-      std::ranges::find(bucket, name, &BucketEntry::name)->replaced_target =
-          context_.feature_version >= kFeatureVersion3 ? old_target : std::nullopt;
+      std::ranges::find(bucket, name, &BucketEntry::name)->replaced_target = old_target;
     }
     if (bucket.empty()) {
       view_.erase_row(make_bucket_key(directory, hash));
@@ -272,7 +271,7 @@ class EffectWriter {
     counters.modification_time = explicit_time.value_or(counters.update_time);
     counters.is_time_overridden = false;
     const bool is_split = !row || row->layout_version != LayoutVersion();
-    if (is_split && context_.feature_version >= kFeatureVersion2) ++counters.time_increment;
+    if (is_split) ++counters.time_increment;
   }
 
   void set_idle(InodeId directory, bool is_idle) {

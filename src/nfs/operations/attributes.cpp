@@ -141,9 +141,8 @@ Task<Status> execute_operation(Compound& compound, const GetAttributesOperation&
   // Linux attributes the whole difference of the change attribute to its own change, and with the
   // final value would keep pages that another client has overwritten. With a lower one,
   // a delayed reply would lower the size. Other clients ask for all attributes here.
-  const bool has_intermediate_change = compound.follows_content_change() &&
-                                       !operation.attributes.has_attribute(Attribute::kType) &&
-                                       compound.get_map().feature_version >= kFeatureVersion3;
+  const bool has_intermediate_change =
+      compound.follows_content_change() && !operation.attributes.has_attribute(Attribute::kType);
   return encode_current_attributes(compound, operation.attributes, compound.get_output(),
                                    has_intermediate_change);
 }

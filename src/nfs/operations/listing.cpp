@@ -63,7 +63,7 @@ Task<bool> remove_repeated_links(LaneServices& services, NodeId node, ListingKey
                                  bool is_retry) {
   ShardRouter& router = services.router;
   const auto [client, directory, verifier] = key;
-  if (node != router.get_own_node() && router.get_map().feature_version >= kFeatureVersion3 &&
+  if (node != router.get_own_node() &&
       (router.is_lane_reachable(node, LaneIndex()) || (is_retry && !router.is_node_silent(node)))) {
     auto remaining =
         co_await router.call_node(node, LaneIndex(),
@@ -101,8 +101,7 @@ Task<Status> filter_page(Compound& compound, FileHandle directory, ListingKey ke
                          DirectoryCookie start_cookie, ReadDirectoryResponse& page) {
   LaneServices& services = compound.get_services();
   if (co_await filter_at_nodes(services, key, start_cookie, page, /*is_retry=*/false) ||
-      compound.get_map().feature_version < kFeatureVersion3 || directory.is_pseudo_directory() ||
-      is_snapshot_directory(directory.inode)) {
+      directory.is_pseudo_directory() || is_snapshot_directory(directory.inode)) {
     co_return Status();
   }
   // Either two other nodes have failed, or this one was cut off after it had read the page. In that

@@ -118,7 +118,7 @@ Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparatio
                          bool should_wait) {
   CO_ASSIGN_OR_RETURN(preparation.state, compound.resolve_file_state(preparation.state));
   preparation.type = lock.type;
-  preparation.returns_version = compound.get_map().feature_version >= kFeatureVersion3;
+  preparation.returns_version = true;
   Result<bool> is_recorded = false;
   uint32_t index = 0;
   for (; index < kMaximumLockAttemptCount; ++index) {
@@ -152,10 +152,8 @@ Task<Status> execute_operation(Compound& compound, const LockOperation& operatio
   if (operation.is_new_owner) {
     preparation.new_owner = hash_state_owner(compound.get_map(), operation.owner);
     // Linux reuses an owner's name for another open, and CLOSE must release only its own locks.
-    if (compound.get_map().feature_version >= kFeatureVersion3) {
-      CO_ASSIGN_OR_RETURN(const NfsStateId open, compound.resolve_file_state(operation.state));
-      preparation.new_owner->value ^= open.number;
-    }
+    CO_ASSIGN_OR_RETURN(const NfsStateId open, compound.resolve_file_state(operation.state));
+    preparation.new_owner->value ^= open.number;
     if (compound.get_session().get_record().callbacks &&
         operation.owner.name.size() <= kMaximumNotifiedOwnerLength) {
       preparation.new_owner_name = operation.owner.name;

@@ -164,8 +164,7 @@ class OpenExecution {
                           .credentials = compound_.get_credentials(),
                           .entry = std::move(entry),
                           .is_exclusive = operation_.create_mode == CreateMode::kGuarded};
-    if (compound_.get_map().feature_version >= kFeatureVersion3)
-      request.open_slot = compound_.make_request_id(OperationPhase::kExecute).slot;
+    request.open_slot = compound_.make_request_id(OperationPhase::kExecute).slot;
     move_initial_attributes(changes, request);
     if (has_verifier) store_verifier(request);
     counter_before_ = co_await read_counter_before(compound_, request.entry.directory);
@@ -231,8 +230,7 @@ class OpenExecution {
     if (found) {
       home::AddOpenRequest request{id, found->inode,
                                    hash_state_owner(compound_.get_map(), operation_.owner), mode_};
-      if (compound_.get_map().feature_version >= kFeatureVersion3)
-        request.export_root = export_root;
+      request.export_root = export_root;
       co_return co_await compound_.call_home(request);
     }
     if (is_transient(found.error().code) || (!compound_.may_be_resend() && !changes_.size)) {
@@ -255,8 +253,8 @@ class OpenExecution {
 
   // For an open that may have been logged after its inode was unlinked. If the inode is already
   // reclaimed, the open is undone, and NFS4ERR_DELAY makes the client send a new OPEN. That
-  // would repeat a creation, so an exclusive open that has created the inode succeeds. From feature
-  // version 3, CreateRequest::open_slot keeps such an inode.
+  // would repeat a creation, so an exclusive open that has created the inode succeeds.
+  // CreateRequest::open_slot keeps such an inode.
   Task<Status> retain_inode(NfsStateId state) {
     const auto retained =
         co_await call_shard(compound_.get_services().router, get_home_shard(state.inode),

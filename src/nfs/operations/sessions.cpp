@@ -72,7 +72,6 @@ Result<NfsChannelAttributes> negotiate_channel(const NfsChannelAttributes& asked
 // Returns nothing if the client offers no supported security flavor.
 std::optional<home::CallbackTarget> choose_callback_target(
     const Compound& compound, uint32_t program, const std::vector<CallbackSecurity>& offers) {
-  if (compound.get_map().feature_version < kFeatureVersion2) return std::nullopt;
   for (const CallbackSecurity& offer : offers) {
     home::CallbackTarget target{program, compound.get_minor_version()};
     if (offer.flavor == AuthFlavor::kSystem) target.credential = encode_xdr(offer.credential);
@@ -100,20 +99,17 @@ Task<Status> execute_operation(Compound& compound, const SequenceOperation& oper
 
 Task<Status> execute_operation(Compound& compound, const ExchangeIdOperation& operation) {
   CO_RETURN_IF_ERROR(check_exchange_arguments(operation));
-  const bool lacks_callbacks = compound.get_map().feature_version >= kFeatureVersion2 &&
-                               operation.implementation &&
-                               operation.implementation->domain == kMacOsImplementationDomain;
+  const bool lacks_callbacks =
+      operation.implementation && operation.implementation->domain == kMacOsImplementationDomain;
   home::ExchangeIdRequest request{hash_client_owner(compound.get_map(), operation.owner),
                                   operation.verifier,
                                   compound.get_principal().user,
                                   (operation.flags & kExchangeUpdateConfirmed) != 0,
                                   make_client_name(operation.owner),
                                   lacks_callbacks};
-  if (compound.get_map().feature_version >= kFeatureVersion3) {
-    const std::string& address = compound.get_peer_address();
-    request.host = address.substr(0, address.rfind(':'));
-    request.accepts_change_type = accepts_change_type(operation.implementation);
-  }
+  const std::string& address = compound.get_peer_address();
+  request.host = address.substr(0, address.rfind(':'));
+  request.accepts_change_type = accepts_change_type(operation.implementation);
   const ShardId shard(request.owner.front() % compound.get_map().session_shard_count);
   CO_ASSIGN_OR_RETURN(const home::ExchangeIdResponse response,
                       co_await call_shard(compound.get_services().router, shard, request));

@@ -165,10 +165,7 @@ void Core::handle_vote_request(Member sender, Term term, const VoteRequest& requ
                               .incarnation = incarnation_,
                               .is_verified = hard_state_.is_verified,
                               .had_long_downtime = had_long_downtime()};
-  if (response.is_granted ? !admit_grant(sender, term, request)
-                          : should_withhold_refusal(term, request)) {
-    return;
-  }
+  if (!response.is_granted && should_withhold_refusal(term, request)) return;
   if (response.is_granted && !request.is_pre_vote) {
     if (!leader_member_) become_follower(std::nullopt);
     hard_state_.vote = sender;
@@ -186,19 +183,6 @@ void Core::handle_vote_request(Member sender, Term term, const VoteRequest& requ
   } else if (response.is_granted) {
     yield_to_candidate(request);
   }
-}
-
-// Enforces Election::is_elector for candidates that lack it: an unverified replica votes only after
-// a pre-vote round that began during its incarnation. The first round that it sees may have been
-// queued at the candidate since before the restart.
-bool Core::admit_grant(Member candidate, Term term, const VoteRequest& request) {
-  if (hard_state_.is_verified || peer_features_.checks_elector_incarnations) return true;
-  CandidateHistory& history =
-      candidate_histories_.try_emplace(candidate, request.election).first->second;
-  if (!request.is_pre_vote) return history.approved_term == term;
-  if (request.election == history.first_election) return false;
-  history.approved_term = std::max(history.approved_term, term.get_next());
-  return true;
 }
 
 // A refusal restarts the candidate's wait for absent voters. A replica that cannot campaign itself

@@ -43,13 +43,11 @@ class Core {
   void set_can_lead(bool can_lead) {
     must_respond_ |= std::exchange(can_lead_, can_lead) != can_lead;
   }
-  void set_peer_features(PeerFeatures features) { peer_features_ = features; }
-  [[nodiscard]] PeerFeatures get_peer_features() const { return peer_features_; }
   void record_long_downtime() { had_long_downtime_ = true; }
   // True if a verified replica has had no leader since a downtime above kMaximumShortDowntime. A
   // forced recovery may have replaced a majority of such voters, so they need a joint quorum.
   [[nodiscard]] bool had_long_downtime() const {
-    return had_long_downtime_ && hard_state_.is_verified && peer_features_.reads_downtime_flags;
+    return had_long_downtime_ && hard_state_.is_verified;
   }
   // Ends the leadership without a successor.
   void step_down() { become_follower(std::nullopt); }
@@ -87,12 +85,6 @@ class Core {
     uint64_t required_write_count = 0;
     OutgoingMessage message;
   };
-  // The requests of one candidate that this incarnation could have granted.
-  struct CandidateHistory {
-    ElectionId first_election;
-    // The highest term for which it has granted a pre-vote.
-    Term approved_term;
-  };
 
   void handle_current_message(Member sender, MessageBody body);
   void send_message(Member recipient, MessageBody body);
@@ -115,7 +107,6 @@ class Core {
   void conclude_election();
   void request_votes(const Election& election);
   void handle_vote_request(Member sender, Term term, const VoteRequest& request);
-  [[nodiscard]] bool admit_grant(Member candidate, Term term, const VoteRequest& request);
   [[nodiscard]] bool should_withhold_refusal(Term term, const VoteRequest& request) const;
   void expedite_campaign();
   void yield_to_candidate(const VoteRequest& request);
@@ -147,7 +138,6 @@ class Core {
   uint64_t completed_write_count_ = 0;
   bool can_lead_ = true;
   bool had_long_downtime_ = false;
-  PeerFeatures peer_features_;
   std::optional<LogPosition> removal_;
 
   Role role_ = Role::kFollower;
@@ -177,7 +167,6 @@ class Core {
   TickCount leaderless_ticks_ = 0;
   // The value of leaderless_ticks_ when each voter last refused its vote.
   std::map<Member, TickCount> refusal_ticks_;
-  std::map<Member, CandidateHistory> candidate_histories_;
 };
 
 }  // namespace reelfs::raft

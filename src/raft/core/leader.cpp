@@ -253,10 +253,9 @@ bool Leader::is_follower_current(const Progress& follower) const {
              std::min(last_index_at_previous_tick_, get_last_sendable_index(follower));
 }
 
-void Leader::reconcile_members(std::map<NodeId, DiskId> current_disks, PeerFeatures features) {
+void Leader::reconcile_members(std::map<NodeId, DiskId> current_disks) {
   if (!can_change_configuration() || transfer_) return;
-  MembershipView view{
-      self_, std::move(current_disks), {self_}, features.reads_transitional_configurations};
+  MembershipView view{self_, std::move(current_disks), {self_}};
   for (const Progress& follower : followers_) {
     if (follower.is_reachable() && follower.is_verified &&
         follower.match_index >= log_.get_configuration_index() && is_follower_current(follower)) {

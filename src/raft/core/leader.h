@@ -68,7 +68,7 @@ class Leader {
   Status set_target_nodes(std::vector<NodeId> nodes);
   // Takes the next step toward the target nodes. Called once per tick if the group has not reached
   // them, with the disks of those that are reachable.
-  void reconcile_members(std::map<NodeId, DiskId> current_disks, PeerFeatures features);
+  void reconcile_members(std::map<NodeId, DiskId> current_disks);
   Status start_transfer(std::optional<NodeId> node);
   // Starts a transfer if another voter keeps up with the log. If every disk is slow, none does.
   void resign_if_replaceable(const std::vector<Member>& excluded_voters = {});

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "raft/core/election.h"
+#include "runtime/test_hooks.h"
 
 namespace reelfs::raft {
 namespace {
@@ -155,6 +156,7 @@ MembershipStep plan_membership_step(const Configuration& configuration,
   if (next != configuration) return {.configuration = std::move(next)};
   if (configuration.is_transitional()) return end_transition(std::move(next), view);
 
+  // A log of release 0.3.0 can have two disks of one node as voters.
   // Election::lacks_only_replaced_disk requires that no other voter changes meanwhile.
   const auto shares_node = [&](Member voter) {
     return std::ranges::count(configuration.voters, voter.node, &Member::node) > 1;
@@ -169,7 +171,7 @@ MembershipStep plan_membership_step(const Configuration& configuration,
     return {.configuration = std::move(next)};
   }
 
-  if (view.allows_transitions) {
+  if (!is_bug_planted("raft.skip_transitions")) {
     if (auto step = plan_transition(configuration, view)) return std::move(*step);
   }
   const std::optional<Member> removable = find_removable_voter(configuration, view);

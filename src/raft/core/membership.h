@@ -16,8 +16,6 @@ struct MembershipView {
   std::map<NodeId, DiskId> current_disks;
   // The members, the leader included, that are reachable, verified and nearly up to date.
   std::vector<Member> healthy_members;
-  // If false, each step adds or removes one voter.
-  bool allows_transitions = false;
 };
 
 struct MembershipStep {

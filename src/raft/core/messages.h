@@ -30,7 +30,7 @@ struct VoteResponse {
   Incarnation incarnation;
   // An unverified vote counts only in a joint election.
   bool is_verified = false;
-  // See Core::had_long_downtime. From feature version 3.
+  // See Core::had_long_downtime.
   bool had_long_downtime = false;
 };
 

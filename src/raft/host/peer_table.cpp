@@ -106,7 +106,6 @@ bool PeerTable::is_unreachable_for_calls(const std::vector<Member>& voters) cons
 
 void PeerTable::begin_tick() {
   ++tick_;
-  features_ = options_.get_peer_features();
   for (auto& [node, peer] : peers_) {
     if (peer.is_watched && peer.last_received_tick &&
         tick_ - *peer.last_received_tick == kSilentPeerTicks)
@@ -134,9 +133,8 @@ void PeerTable::finish_tick() {
   for (auto& [node, peer] : peers_) {
     if (tick_ % kAddressRefreshTicks == 0) update_address(node, peer);
     if (!peer.is_watched && tick_ >= peer.answer_end_tick) continue;
-    peer.batch.heartbeat = {
-        peer.led_groups.digest, peer.followed_groups.digest, peer.is_watched,
-        features_.reads_call_failures && peer.call_failure_ticks >= kCallFailureTicks};
+    peer.batch.heartbeat = {peer.led_groups.digest, peer.followed_groups.digest, peer.is_watched,
+                            peer.call_failure_ticks >= kCallFailureTicks};
     mark_queued(node, peer);
   }
 }

@@ -79,7 +79,6 @@ class PeerTable {
   [[nodiscard]] std::optional<DiskId> get_current_disk(NodeId node) const;
   // True if most of those `voters` that are heard cannot call this lane, and so relay no request.
   [[nodiscard]] bool is_unreachable_for_calls(const std::vector<Member>& voters) const;
-  [[nodiscard]] PeerFeatures get_features() const { return features_; }
 
   void queue_message(NodeId node, GroupMessage message);
   [[nodiscard]] bool has_queued_batches() const { return !queued_nodes_.empty(); }
@@ -99,7 +98,6 @@ class PeerTable {
   void send_batch(NodeId node, Peer& peer);
 
   const HostOptions& options_;
-  PeerFeatures features_ = options_.get_peer_features();
   Member self_;
   rpc::Endpoint& endpoint_;
   std::function<void(NodeId)> on_disconnect_;

@@ -32,9 +32,7 @@ Replica::Replica(ReplicaContext& context, const RecoveredGroup& stored)
             LogState(stored.base, stored.entries), context.restored_disk_limit),
       state_machine_(context.factory.open_state_machine(*this)),
       snapshot_sender_(context, shard_, core_, *state_machine_),
-      snapshot_receiver_(core_, *state_machine_, applied_index_, [this] { schedule_flush(); }) {
-  core_.set_peer_features(context.peers.get_features());
-}
+      snapshot_receiver_(core_, *state_machine_, applied_index_, [this] { schedule_flush(); }) {}
 
 Status Replica::recover_state() {
   applied_index_ = state_machine_->get_durable_index();
@@ -77,7 +75,6 @@ void Replica::advance_tick(DiskCondition disk_condition, bool has_recent_delay) 
   const bool is_blocked = applied_index_ < get_applicable_index() && !state_machine_->can_apply();
   blocked_apply_ticks_ = is_blocked ? blocked_apply_ticks_ + 1 : 0;
   update_apply_backlog();
-  core_.set_peer_features(context_.peers.get_features());
   leadership_policy_.set_partly_connected(
       context_.is_partly_connected ||
       context_.peers.is_unreachable_for_calls(core_.get_log().get_configuration().voters));
@@ -125,7 +122,7 @@ void Replica::watch_followers(Leader& leader) {
       current_disks[node] = *disk;
     }
   }
-  leader.reconcile_members(std::move(current_disks), core_.get_peer_features());
+  leader.reconcile_members(std::move(current_disks));
 }
 
 void Replica::compact_log() {

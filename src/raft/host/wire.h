@@ -29,7 +29,6 @@ struct Heartbeat {
   // False if the sender only answers the recipient's heartbeats.
   bool requests_heartbeats = false;
   // True if the sender's metadata connection to the recipient has not worked for kCallFailureTicks.
-  // From feature version 3.
   bool has_failed_calls = false;
 };
 

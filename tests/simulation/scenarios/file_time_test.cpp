@@ -134,14 +134,11 @@ TEST_F(FileTimeTest, EveryPartitionAdvancesADirectoryWithAFutureTime) {
   EXPECT_GT(get_coverage("metadata.partition_idle"), 0);
 }
 
-TEST_F(FileTimeTest, WideTimeIsClampedOnlyForAClientThatDoesNotAcceptIt) {
+TEST_F(FileTimeTest, WideTimeIsKeptUntilTheNextWrite) {
   const InodeId file = client_.create_file(kRootInode, "file");
   const FileTime time = convert_to_file_time({.tv_sec = time_t{1} << 40, .tv_nsec = 7});
   set_modification_time(file, time);
   EXPECT_EQ(client_.get_attributes(file).modification_time, time);
-  const auto clamped = client_.run_task(
-      session_.call_node(cluster_.get_address(NodeId(0)), GetAttributesRequest{file}, 5s));
-  EXPECT_EQ(clamped.value().modification_time, WallTime::max());
   EXPECT_LT(write_file(file), get_true_time() + 1s);
 }
 

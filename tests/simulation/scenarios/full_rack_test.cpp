@@ -162,7 +162,7 @@ TEST_F(FullRackTest, StripesThatNewRacksCannotSpreadNameTheSnapshotsAndDoNotBloc
   ClusterMap map = *initial_status.map;
   map.nodes[6].failure_domain = "new-rack/host";
   for (ChunkGroupInfo& group : map.chunk_groups) group.is_closed = group.is_encoded();
-  for (const FeatureVersion version : {kFeatureVersion2, kFeatureVersion3}) {
+  for (const FeatureVersion version : {kFeatureVersion3, kNewestFeatureVersion}) {
     map.feature_version = version;
     const admin::ClusterStatus status =
         admin::evaluate_status(std::make_shared<ClusterMap>(map), initial_status.nodes, {}, {});
@@ -175,7 +175,7 @@ TEST_F(FullRackTest, StripesThatNewRacksCannotSpreadNameTheSnapshotsAndDoNotBloc
     ASSERT_EQ(problems.size(), 1);
     EXPECT_THAT(problems[0].remedy, testing::HasSubstr("delete the snapshots"));
     EXPECT_EQ(problems[0].severity,
-              version == kFeatureVersion2 ? admin::Health::kHealthy : admin::Health::kDegraded);
+              version == kFeatureVersion3 ? admin::Health::kHealthy : admin::Health::kDegraded);
   }
 }
 

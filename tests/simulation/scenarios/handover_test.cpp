@@ -400,9 +400,9 @@ TEST_F(CorruptBlockTest, FsckReportsACorruptBlockOfAnOlderSnapshotAsUnreadable) 
   expect_finding(/*is_readable=*/false);
 }
 
-TEST_F(CorruptBlockTest, KnownIssueFsckComparesBlocksDuringAnUpgrade) {
+TEST_F(CorruptBlockTest, FsckComparesBlocksDuringAnUpgrade) {
   ClusterOptions options = make_disk_options(3, 1, 60min);
-  options.specification.feature_version = kFeatureVersion2;
+  options.specification.feature_version = kFeatureVersion3;
   start_cluster(options);
   // A node that never starts keeps the feature version from rising.
   ASSERT_TRUE(is_ok(
@@ -411,8 +411,7 @@ TEST_F(CorruptBlockTest, KnownIssueFsckComparesBlocksDuringAnUpgrade) {
   ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 300'000))));
   for (const uint32_t node : {0, 1, 2}) corrupt_segments(node, 290'000);
   ASSERT_FALSE(run_client(read_published_files()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_findings(admin::DamageKind::kUnreadableChunk), 1),
-                          "count_findings");
+  EXPECT_EQ(count_findings(admin::DamageKind::kUnreadableChunk), 1);
 }
 
 TEST_F(CorruptBlockTest, FsckReportsFragmentsWithTheSameCorruptBlockAsUnreadable) {

@@ -82,9 +82,9 @@ TEST_F(SafeToStopTest, SingleAbsentDiskOrNodeIsAcceptedUnderLoad) {
   EXPECT_EQ(get_coverage("chunk.handover_audit"), 2);
 }
 
-TEST_F(SafeToStopTest, KnownIssueAbsentDiskWithTheLastCopyIsRefusedDuringAnUpgrade) {
+TEST_F(SafeToStopTest, AbsentDiskWithTheLastCopyIsRefusedDuringAnUpgrade) {
   ClusterOptions options = make_disk_options(3, 1, 60min);
-  options.specification.feature_version = kFeatureVersion2;
+  options.specification.feature_version = kFeatureVersion3;
   start_cluster(options);
   // A node that never starts keeps the feature version from rising.
   ASSERT_TRUE(is_ok(
@@ -93,8 +93,8 @@ TEST_F(SafeToStopTest, KnownIssueAbsentDiskWithTheLastCopyIsRefusedDuringAnUpgra
   write_single_copy(get_disk(0), get_disk(1));
   get_disk(0).set_offline(true);
   start_nodes();
-  ASSERT_EQ(collect_status().map->feature_version, kFeatureVersion2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(audit_target(get_first_disk(0))), "audit_target");
+  ASSERT_EQ(collect_status().map->feature_version, kFeatureVersion3);
+  EXPECT_FALSE(audit_target(get_first_disk(0)));
 }
 
 }  // namespace

@@ -337,17 +337,6 @@ TEST_F(FsckRepairTest, ChangesNothingWhileAReplicaIsUncheckedOrDivergent) {
   expect_refused_repair("divergent replica");
 }
 
-// The scans of a node of release 0.2.0 can omit rows.
-TEST_F(FsckRepairTest, ChangesNothingBeforeEveryNodeIsUpgraded) {
-  misplace_entry(moved_names_[0]);
-  auto map = std::make_shared<ClusterMap>(connection_->get_map());
-  map->feature_version = kFeatureVersion1;
-  // No later map replaces this one.
-  map->version.value += 1000;
-  cluster_->get_admin_connection().offer_map(map);
-  expect_refused_repair("upgrade every node, then run");
-}
-
 using ParticipantDeathTest = FsckTest;
 
 TEST_F(ParticipantDeathTest, AbortsOnAnIntentThatItsRecoveryHasMissed) {

@@ -13,15 +13,8 @@ class LostNodeTest : public ClusterTest {
  protected:
   static constexpr NodeId kSurvivor{0};
 
-  void start_nodes(size_t node_count, FeatureVersion version = kNewestFeatureVersion) {
-    simulation::ClusterOptions options = make_options(node_count);
-    options.specification.feature_version = version;
-    start_cluster(options);
-    // A node that never answers keeps the version from rising.
-    if (version < kNewestFeatureVersion) {
-      ASSERT_TRUE(is_ok(simulator_.run_task(
-          add_node(cluster_->get_admin_connection(), "absent:7000", "absent"))));
-    }
+  void start_nodes(size_t node_count) {
+    start_cluster(make_options(node_count));
     for (NodeId node(1); node.value < node_count; node = node.get_next()) others_.push_back(node);
   }
   void kill_other_nodes() {
@@ -31,15 +24,20 @@ class LostNodeTest : public ClusterTest {
   void start_other_nodes() {
     for (const NodeId node : others_) cluster_->start_node(node);
   }
-  // Also replaces the session, which the recovery ends.
-  void recover_without(const std::vector<NodeId>& lost_nodes) {
+  void recover_shards(const std::vector<NodeId>& lost_nodes) {
     const auto plans = plan_recovery(collect_status(), lost_nodes);
     ASSERT_TRUE(is_ok(plans));
     for (const RecoveryPlan& plan : *plans) {
       ASSERT_TRUE(
           is_ok(simulator_.run_task(recover_shard(cluster_->get_admin_connection(), plan))));
     }
-    if (cluster_->get_admin_connection().get_map().feature_version < kFeatureVersion3) return;
+  }
+  // Also replaces the session, which the recovery ends.
+  void recover_without(const std::vector<NodeId>& lost_nodes) {
+    ASSERT_NO_FATAL_FAILURE(recover_shards(lost_nodes));
+    replace_session();
+  }
+  void replace_session() {
     simulator_.run_for(2s);
     session_ = &client_->process.adopt_object(
         run_client(client::Session::create_session(client_->client)).value());
@@ -277,18 +275,21 @@ TEST_F(LostNodeTest, KnownIssueLostNodesThatKeepRunningServeNothing) {
 
 using RepeatedRecoveryTest = LostNodeTest;
 
-// The report rounds wrap at the 16th recovery. Only feature version 2 keeps the awaited session.
+// The report rounds wrap at the 16th recovery.
 TEST_F(RepeatedRecoveryTest, ReclamationCycleOutlastsTheSixteenthRecovery) {
-  start_nodes(3, kFeatureVersion2);
+  start_nodes(3);
   for (int count = 0; count < 15; ++count) ASSERT_NO_FATAL_FAILURE(recover_and_rebuild());
   const InodeId inode = create_file("frame").value().inode;
   ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
   simulator_.get_network().isolate_host(client_->process.get_host());
   simulator_.run_for(5s);
-  ASSERT_NO_FATAL_FAILURE(recover_and_rebuild());
+  kill_other_nodes();
+  ASSERT_NO_FATAL_FAILURE(recover_shards(others_));
+  start_other_nodes();
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
   simulator_.get_network().heal_partitions();
-  simulator_.run_for(30s);
-  ASSERT_EQ(collect_status().map->feature_version, kFeatureVersion2);
+  replace_session();
+  simulator_.run_for(28s);
   EXPECT_TRUE(
       has_error(run_client(session_->call(GetAttributesRequest{inode})), ErrorCode::kStaleInode));
 }

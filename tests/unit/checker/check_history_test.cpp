@@ -174,7 +174,6 @@ TEST_F(CheckHistoryTest, MountListsAReplacingFileUnderOneName) {
                              {"frame", InodeId(2), kUnobservedLink}},
                  .is_read_ahead = true});
   expect_violation("second name");
-  EXPECT_THAT(check_history(history_, {.has_old_mounts = true}), IsEmpty());
 }
 
 TEST_F(CheckHistoryTest, ReconnectionAfterOneFailureExcusesNoSecondName) {

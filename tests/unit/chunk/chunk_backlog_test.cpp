@@ -9,8 +9,6 @@ class ChunkBacklogTest : public ChunkClusterTest {
   static constexpr uint32_t kChunkSize = 3000;
   static constexpr int kAttemptLimit = 6;
 
-  ChunkBacklogTest() { map_.feature_version = kFeatureVersion3; }
-
   // No write may fail, and no disk may store anything twice.
   void expect_burst_stored_once(uint32_t writer_count, size_t chunks_per_writer) {
     std::vector<Future<Result<ChunkReference>>> writes;

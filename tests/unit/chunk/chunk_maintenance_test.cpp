@@ -308,16 +308,15 @@ TEST_F(ChunkMaintenanceTest, MemberThatMissedAHintIsHintedByRepair) {
   EXPECT_EQ(count_stored_chunks(), 0);
 }
 
-TEST_F(ChunkMaintenanceTest, GarbageWithoutAHintIsFoundAfterAnUpgradeAndAForcedRecovery) {
+TEST_F(ChunkMaintenanceTest, GarbageWithoutAHintIsFoundAfterEachForcedRecovery) {
   start_cluster(3);
-  for (const uint64_t recovery_nonce : {0, 1}) {
+  for (const uint64_t recovery_nonce : {1, 2}) {
     const std::vector<ChunkReference> chunks = commit_chunks(0, 40);
     simulator_.run_for(1min);
     release_chunks(chunks);
     const size_t query_count = shard_->get_query_count();
     simulator_.run_for(30min);
     EXPECT_EQ(shard_->get_query_count(), query_count);
-    map_.feature_version = kFeatureVersion2;
     map_.recovery_nonce = recovery_nonce;
     publish_map();
     simulator_.run_for(20s);
@@ -334,7 +333,7 @@ TEST_F(ChunkMaintenanceTest, RecheckFinishesDespiteRestartsAndAnUnreachableShard
   simulator_.run_for(1min);
   release_chunks(garbage);
   simulator_.get_network().isolate_host(*shard_host_);
-  map_.feature_version = kFeatureVersion2;
+  map_.recovery_nonce = 1;
   publish_map();
   simulator_.run_for(5min);
   simulator_.get_network().heal_partitions();
@@ -350,7 +349,7 @@ TEST_F(ChunkMaintenanceTest, RecheckDeletesNothingWithoutAVerdict) {
   start_cluster(3);
   const std::vector<ChunkReference> chunks = commit_chunks(0, 10);
   simulator_.get_network().isolate_host(*shard_host_);
-  map_.feature_version = kFeatureVersion2;
+  map_.recovery_nonce = 1;
   publish_map();
   simulator_.run_for(2min);
   EXPECT_EQ(count_copies(chunks, CopyState::kIntact), 30);
@@ -374,7 +373,6 @@ TEST_F(ChunkMaintenanceTest, DeletionIsNotConfirmedUntilASilentMemberIsDead) {
 }
 
 TEST_F(ChunkMaintenanceTest, LastingDifferenceIsComparedOnceAndStaysReported) {
-  map_.feature_version = kFeatureVersion2;
   start_cluster(3);
   commit_chunks(0, 6000, 1);
   const ChunkReference chunk = commit_chunks(0, 1).front();
@@ -434,7 +432,6 @@ TEST_F(ChunkMaintenanceTest, ScrubYieldsToReads) {
 }
 
 TEST_F(ChunkMaintenanceTest, VerificationTrustsOnlyARecentScrubThatFoundNoDamage) {
-  map_.feature_version = kFeatureVersion2;
   options_.maintenance.scrub_period = 1min;
   start_cluster(3);
   const std::vector<ChunkReference> chunks = commit_chunks(0, 4, 50'000);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <string>
 #include <vector>
@@ -26,7 +27,6 @@ struct FakeState {
   std::vector<KeepAliveRequest> keep_alives;
   // Keep-alives that arrive meanwhile are never answered.
   bool drops_keep_alives = false;
-  uint32_t upload_size = 0;
 
   // Applies to creates, removes and writes.
   Duration mutation_delay{};
@@ -40,8 +40,9 @@ struct FakeState {
   std::string content;
   uint64_t change_counter = 1;
   std::optional<ErrorCode> write_error;
+  // `offset` is that of the first committed byte, for uploads too.
   std::vector<WriteRequest> writes;
-  std::multiset<std::pair<uint64_t, uint64_t>> pending_write_ranges;
+  std::multiset<std::vector<std::pair<uint64_t, uint64_t>>> pending_write_ranges;
   size_t maximum_pending_write_count = 0;
   bool has_overlapping_writes = false;
   int read_count = 0;
@@ -176,15 +177,32 @@ class FakeNode {
     co_await sleep_for(address_ == state_.slow_upload_address ? 500ms : 50ms);
     --state_.pending_upload_count;
     state_.uploads.push_back(std::move(request));
-    co_return UploadResponse{std::to_string(state_.uploads.size() - 1), state_.upload_size};
+    co_return UploadResponse{std::to_string(state_.uploads.size() - 1), kMaximumTransferSize};
+  }
+  // Returns the data that `request` commits, with the offsets, in order.
+  std::vector<std::pair<uint64_t, Bytes>> list_written_data(const WriteRequest& request) const {
+    if (request.upload_receipts.empty())
+      return {{request.offset.value_or(state_.content.size()), request.data}};
+    std::vector<std::pair<uint64_t, Bytes>> parts;
+    for (const std::string& receipt : request.upload_receipts) {
+      const UploadRequest& upload = state_.uploads.at(std::stoul(receipt));
+      size_t data_offset = 0;
+      for (const FileRange& range : upload.ranges) {
+        parts.emplace_back(range.offset, upload.data.get_slice(data_offset, range.length));
+        data_offset += range.length;
+      }
+    }
+    return parts;
   }
   Task<Result<WriteResponse>> answer_request(WriteRequest request) {
-    const uint64_t offset = request.offset.value_or(state_.content.size());
-    const uint64_t end = offset + request.data.size();
-    for (const auto& [other_offset, other_end] : state_.pending_write_ranges) {
-      state_.has_overlapping_writes |= other_offset < end && offset < other_end;
+    const auto parts = list_written_data(request);
+    std::vector<std::pair<uint64_t, uint64_t>> ranges;
+    for (const auto& [offset, data] : parts) {
+      const uint64_t end = ranges.emplace_back(offset, offset + data.size()).second;
+      for (const auto& [other_offset, other_end] : state_.pending_write_ranges | std::views::join)
+        state_.has_overlapping_writes |= other_offset < end && offset < other_end;
     }
-    const auto range = state_.pending_write_ranges.emplace(offset, end);
+    const auto range = state_.pending_write_ranges.insert(ranges);
     state_.maximum_pending_write_count =
         std::max(state_.maximum_pending_write_count, state_.pending_write_ranges.size());
     // A random delay lets concurrent writes commit in any order.
@@ -192,8 +210,12 @@ class FakeNode {
         Duration(get_loop().generate_random() % (state_.mutation_delay.count() + 1)));
     state_.pending_write_ranges.erase(range);
     if (state_.write_error) co_return make_error(*state_.write_error);
-    state_.content.resize(std::max(state_.content.size(), end));
-    state_.content.replace(offset, request.data.size(), request.data.get_view());
+    for (const auto& [offset, data] : parts) {
+      state_.content.resize(std::max(state_.content.size(), offset + data.size()));
+      state_.content.replace(offset, data.size(), data.get_view());
+    }
+    const uint64_t offset = parts.front().first;
+    if (!request.upload_receipts.empty()) request.offset = offset;
     ++state_.change_counter;
     state_.writes.push_back(std::move(request));
     co_return WriteResponse{state_.get_attributes(), offset};

@@ -99,24 +99,10 @@ Task<> write_stream_in_bounded_memory(Client& client, OpenFile& file, const Fake
 
 CO_TEST_F(OpenFileTest, StreamIsPipelinedInBoundedMemory) {
   state.mutation_delay = 50ms;
-  state.upload_size = kMebibyte;
   CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
-  client_.set_upload_size(state.upload_size);
   co_await write_stream_in_bounded_memory(client_, *file, state);
   EXPECT_EQ(count_committed_uploads(state), 40);
   EXPECT_GT(state.maximum_pending_upload_count, 4);
-}
-
-CO_TEST_F(OpenFileTest, StreamWithoutUploadsIsSerialWhileItExtendsAndPipelinedWhileItOverwrites) {
-  state.mutation_delay = 50ms;
-  for (const bool overwrites : {false, true}) {
-    state.writes.clear();
-    CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
-    co_await write_stream_in_bounded_memory(client_, *file, state);
-    EXPECT_EQ(state.writes.size(), 40);
-    if (!overwrites) EXPECT_EQ(state.maximum_pending_write_count, 1);
-  }
-  EXPECT_GT(state.maximum_pending_write_count, 4);
 }
 
 CO_TEST_F(OpenFileTest, LargeUploadsAvoidASlowGatewayUntilItRecovers) {

@@ -51,7 +51,7 @@ CO_TEST_F(SessionTest, ReportsInodeUntilItsLastFileIsDestroyed) {
   EXPECT_THAT(state.keep_alives.back().held_inodes, testing::IsEmpty());
 }
 
-CO_TEST_F(SessionTest, DoesNotReportRoundReceivedDuringCreateWithoutCreatedInode) {
+CO_TEST_F(SessionTest, RoundReceivedDuringCreateIsReportedWithTheDirectoryOrTheCreatedInode) {
   co_await sleep_for(3 * kFakeKeepAliveInterval);
   state.mutation_delay = 5 * kFakeKeepAliveInterval;
   state.round = ReportRound(2);
@@ -59,7 +59,8 @@ CO_TEST_F(SessionTest, DoesNotReportRoundReceivedDuringCreateWithoutCreatedInode
   co_await sleep_for(2 * kFakeKeepAliveInterval);
   EXPECT_EQ(state.keep_alives.back().round, ReportRound(2));
   for (const KeepAliveRequest& keep_alive : state.keep_alives) {
-    if (keep_alive.round == ReportRound(2)) {
+    if (keep_alive.round == ReportRound(2) &&
+        std::ranges::count(keep_alive.held_directories, kRootInode) == 0) {
       EXPECT_THAT(keep_alive.held_inodes, ElementsAre(kFakeFile));
     }
   }

@@ -430,8 +430,7 @@ TEST_F(GroupPlannerTest, RunningMovesDoNotHideTheSizeOfADrain) {
     for (size_t index = 0; group.is_encoded() && group.leaving_members.size() < 4; ++index) {
       const StorageTarget member = group.get_member_target(index);
       if (member.node.value % 3 != 0)
-        replace_member(group, index, {member.node, DiskIndex(3 - member.disk.value)},
-                       map_.feature_version);
+        replace_member(group, index, {member.node, DiskIndex(3 - member.disk.value)});
     }
   }
   for (auto& [target, size] : disk_sizes_) size *= target.node.value % 3 == 0 ? 1 : 2;

@@ -285,35 +285,6 @@ TEST_F(PlannerTest, AddsAChunkGroupForTheLastNodesWithSpace) {
   EXPECT_EQ(map_.chunk_groups.size(), group_count + 1);
 }
 
-TEST_F(PlannerTest, FeatureVersion1MovesOneMemberOfAGroupAndStartsWithTheMostDegraded) {
-  ClusterSpecification specification = make_specification(8);
-  specification.feature_version = kFeatureVersion1;
-  map_ = create_initial_map(specification).value();
-  plan_until_stable();
-  for (const ChunkGroupInfo& group : map_.chunk_groups) group_sizes_[group.id] = 1 << 30;
-  options_.maximum_moves_per_node = 1;
-  finishes_chunk_moves_ = false;
-  silences_ = {{NodeId(0), options_.dead_node_timeout}, {NodeId(4), options_.dead_node_timeout}};
-  const auto count_dead = [&](const std::vector<NodeId>& nodes) {
-    return std::ranges::count_if(nodes, [&](NodeId node) { return silences_.contains(node); });
-  };
-  const ClusterMap original = map_;
-  const auto degraded_count = std::ranges::count_if(
-      original.chunk_groups, [&](const auto& group) { return count_dead(group.members) == 2; });
-  plan_round();
-  plan_round();
-  std::set<NodeId> destinations;
-  int degraded_move_count = 0;
-  for (const ChunkGroupInfo& group : map_.chunk_groups) {
-    if (group.leaving_members.empty()) continue;
-    EXPECT_EQ(group.leaving_members.size(), 1);
-    EXPECT_TRUE(destinations.insert(group.members.back()).second);
-    if (count_dead(original.chunk_groups[group.id.value].members) == 2) ++degraded_move_count;
-  }
-  ASSERT_GT(degraded_count, 0);
-  EXPECT_GE(degraded_move_count, std::min<int>(degraded_count, 4));
-}
-
 TEST_F(PlannerTest, RepairDoesNotWaitForRebalancing) {
   create_map(4);
   for (const ChunkGroupInfo& group : map_.chunk_groups)
@@ -336,9 +307,8 @@ TEST_F(PlannerTest, RepairDoesNotWaitForRebalancing) {
   EXPECT_EQ(count_moves_to_new_node(), 2 * options_.maximum_moves_per_node);
 }
 
-TEST_F(PlannerTest, FiveVotersNeedTheFeatureVersionAndGiveNoRackAMajority) {
+TEST_F(PlannerTest, FiveVotersGiveNoRackAMajority) {
   ClusterSpecification specification = make_specification(9, 3);
-  specification.feature_version = kFeatureVersion1;
   for (NodeSpecification& node : specification.nodes) node.failure_domain += "/" + node.address;
   map_ = create_initial_map(specification).value();
   const auto expect_voters = [&](size_t voter_count) {
@@ -351,8 +321,6 @@ TEST_F(PlannerTest, FiveVotersNeedTheFeatureVersionAndGiveNoRackAMajority) {
       }
     }
   };
-  expect_voters(3);
-  map_.feature_version = kFeatureVersion2;
   expect_voters(5);
   // The racks then have three machines, one and one.
   for (const uint32_t node : {3, 4, 6, 7}) {
@@ -486,9 +454,10 @@ TEST_F(PlannerTest, GrowthSpreadsBusyShardsAndTheirLeaders) {
 
 TEST_F(PlannerTest, EachBusyNodeSendsTwoShardsAtOnce) {
   create_map(3);
-  // Additional voters would spread the shards before they are busy.
-  map_.feature_version = kFeatureVersion1;
   add_nodes(9);
+  // Additional voters would spread the shards before they are busy, and three machines get none.
+  for (NodeInfo& node : map_.nodes)
+    node.failure_domain = fmt::format("machine-{}", node.id.value % 3);
   plan_until_stable();
   for (ShardId shard; shard.value < 24; shard = shard.get_next()) peak_rates_[shard] = 5000;
   plan_round();

@@ -21,7 +21,7 @@ constexpr ClientConnection kConnection{Ipv4Address(99), 700, 2049};
 constexpr Duration kSettleTime = AddressManager::kEligibilityDelay + 2s;
 
 ClusterMap make_map(size_t node_count, size_t nodes_per_domain = 1) {
-  ClusterMap map{.feature_version = kFeatureVersion3};
+  ClusterMap map;
   for (NodeId node; node.value < node_count; node = node.get_next()) {
     map.nodes.push_back({node, fmt::format("node{}:1", node),
                          fmt::format("rack{}", node.value / nodes_per_domain)});

@@ -99,7 +99,7 @@ class NfsTest : public SimulatedTest {
   uint32_t second_slot_sequence_ = 0;
 };
 
-// The cluster has feature version 2 until finish_upgrade, because one of its nodes is down.
+// The cluster has feature version 3 until finish_upgrade, because one of its nodes is down.
 class NfsUpgradeTest : public NfsTest {
  protected:
   NfsUpgradeTest() : NfsTest(make_cluster_options()) {}
@@ -108,7 +108,7 @@ class NfsUpgradeTest : public NfsTest {
     NfsTest::SetUp();
     cluster_.get_host(NodeId(2)).kill_process();
     simulator_.run_for(10s);
-    ASSERT_EQ(cluster_.collect_status().value().map->feature_version, kFeatureVersion2);
+    ASSERT_EQ(cluster_.collect_status().value().map->feature_version, kFeatureVersion3);
   }
 
   void finish_upgrade() {
@@ -120,7 +120,7 @@ class NfsUpgradeTest : public NfsTest {
  private:
   static simulation::ClusterOptions make_cluster_options() {
     simulation::ClusterOptions options;
-    options.specification.feature_version = kFeatureVersion2;
+    options.specification.feature_version = kFeatureVersion3;
     return options;
   }
 };

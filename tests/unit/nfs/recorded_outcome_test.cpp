@@ -133,28 +133,6 @@ TEST_F(NfsRecordedOutcome, ResentChangesOfADirectorySucceedAfterItsRemoval) {
   EXPECT_THAT(native_.list_names(kRootInode), testing::IsEmpty());
 }
 
-// Before feature version 3, a create does not hold its file.
-TEST_F(NfsUpgradeTest, ResentCreateSucceedsAfterItsFileWasReclaimed) {
-  OpenOperation open = NfsClient::make_open("ticket");
-  open.create_mode = OpenOperation::CreateMode::kGuarded;
-  const GetAttributesOperation get_size{{Attribute::kSize}};
-  const auto call = nfs_.make_call(PutRootHandleOperation(), open, get_size, GetHandleOperation());
-  crash_during_call(call, "nfs.open_found_file");
-  cluster_.start_node(NodeId(0));
-  simulator_.run_for(10s);
-  const InodeId inode = native_.find_inode(kRootInode, "ticket");
-  remove_natively("ticket");
-  simulator_.run_for(30s);
-  ASSERT_FALSE(native_.send_copy(GetAttributesRequest{inode}));
-
-  const auto reply = nfs_.send_call(call);
-  ASSERT_EQ(reply.status, NfsStatus::kOk);
-  EXPECT_EQ(nfs_.run_compound(PutHandleOperation{reply.get_result()}, get_size,
-                              CloseOperation{.state = reply.get_result<2>().state})
-                .status,
-            NfsStatus::kOk);
-}
-
 TEST_F(NfsRecordedOutcome, DelayedExclusiveCreateHoldsItsRemovedFileUntilClose) {
   OpenOperation open = NfsClient::make_open("frame");
   open.create_mode = OpenOperation::CreateMode::kExclusive;

@@ -76,15 +76,7 @@ void CoreCluster::start_node(size_t node) {
   state.core = std::make_unique<Core>(
       state.member, Incarnation(random_.generate_bits()), state.disk.hard_state,
       LogState(state.disk.base, state.disk.entries), restored_disk_limit_);
-  state.core->set_peer_features(peer_features_);
   state.checked_index = {};
-}
-
-void CoreCluster::set_peer_features(PeerFeatures features) {
-  peer_features_ = features;
-  for (const Node& node : nodes_) {
-    if (node.core != nullptr) node.core->set_peer_features(features);
-  }
 }
 
 void CoreCluster::reboot_node(size_t node) {
@@ -138,7 +130,7 @@ void CoreCluster::tick_node(size_t node) {
       if (other == node || can_deliver({other, node}))
         disks[NodeId(other)] = get_member(other).disk;
     }
-    leader->reconcile_members(std::move(disks), peer_features_);
+    leader->reconcile_members(std::move(disks));
   }
   flush_node(node);
 }

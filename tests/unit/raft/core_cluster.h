@@ -58,7 +58,6 @@ class CoreCluster {
   [[nodiscard]] size_t get_confirmed_read_count() const { return confirmed_read_count_; }
   [[nodiscard]] bool is_committed(const std::string& payload) const;
 
-  void set_peer_features(PeerFeatures features);
   // Loses the incomplete writes.
   void stop_node(size_t node);
   void start_node(size_t node);
@@ -124,7 +123,6 @@ class CoreCluster {
   SimulatedHooks hooks_{random_};
   TestHooks* previous_hooks_;
   size_t restored_disk_limit_;
-  PeerFeatures peer_features_;
   std::vector<Node> nodes_;
   std::deque<Packet> packets_;
   PacketFilter should_deliver_;

@@ -36,8 +36,9 @@ class CoreExplorer {
     cluster_.get_hooks().set_random_paths_enabled(true);
     cluster_.get_hooks().plant_bug(planted_bug);
     cluster_.get_hooks().set_path_probability("raft.skip_absent_voter_wait", 0.7);
-    cluster_.set_peer_features(
-        {.reads_transitional_configurations = !replaces_disks_ || seed % 8 > 1});
+    // Creates the configurations that a log of release 0.3.0 can have.
+    if (planted_bug.empty() && replaces_disks_ && seed % 8 <= 1)
+      cluster_.get_hooks().plant_bug("raft.skip_transitions");
   }
 
   CoreCluster& get_cluster() { return cluster_; }

@@ -58,10 +58,8 @@ bool commit_within(CoreCluster& cluster, TickCount tick_count) {
 
 // Node 0 pauses with the vote of node 1, which then commits in a later term with node 2. Node 2 is
 // restored and grants the remaining vote.
-std::string resume_candidate_beside_restored_disk(std::string_view planted_bug,
-                                                  PeerFeatures features = {}) {
+std::string resume_candidate_beside_restored_disk(std::string_view planted_bug) {
   CoreCluster cluster(3);
-  cluster.set_peer_features(features);
   cluster.get_hooks().plant_bug(planted_bug);
   const CoreCluster::Disk image = cluster.get_disk(2);
   start_paused_campaign(cluster, {2});
@@ -80,30 +78,6 @@ TEST(JointElectionTest, PausedCandidateDoesNotOverwriteAnEntryOfALaterTerm) {
   EXPECT_EQ(resume_candidate_beside_restored_disk(""), "");
   EXPECT_THAT(resume_candidate_beside_restored_disk(kTrustJointVotes),
               HasSubstr("two entries are committed"));
-}
-
-TEST(JointElectionTest, VotersStopAPausedCandidateThatTrustsEveryVote) {
-  EXPECT_EQ(resume_candidate_beside_restored_disk(kTrustJointVotes,
-                                                  {.checks_elector_incarnations = false}),
-            "");
-}
-
-// As in release 0.2.0, neither the candidate nor the restored voter checks the incarnation.
-TEST(JointElectionTest, KnownIssueTwoVotersOfTheFirstReleaseKeepACommittedEntry) {
-  const std::string violation = resume_candidate_beside_restored_disk(kTrustJointVotes);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "two entries are committed");
-}
-
-TEST(JointElectionTest, RequestsThatWereQueuedBeforeARestoreGetNoVote) {
-  CoreCluster cluster(3);
-  cluster.set_peer_features({.checks_elector_incarnations = false});
-  const LogPosition position = cluster.get_core(0).get_log().get_last_position();
-  cut_power(cluster, {});
-  cluster.deliver_packet({0, 2, {position.term, VoteRequest{ElectionId(1), true, position}}});
-  cluster.deliver_packet(
-      {0, 2, {position.term.get_next(), VoteRequest{ElectionId(2), false, position}}});
-  EXPECT_EQ(cluster.get_core(2).get_hard_state().vote, Member());
-  EXPECT_TRUE(commit_within(cluster, 5 * kElectionTicks));
 }
 
 // Nodes 2 and 3 elect node 4. Each in turn is restored, votes for node 0 in the same term, and is
@@ -298,9 +272,9 @@ TEST(JointElectionTest, GroupThatAllowsForTwoRestoredDisksNeedsAllFiveVoters) {
   EXPECT_TRUE(commit_within(cluster, 3 * kElectionTicks));
 }
 
-// Node 2 reboots while its former and its new disk are both voters.
+// Node 2 reboots while its former and its new disk are both voters, as release 0.3.0 stored it.
 void interrupt_disk_replacement(CoreCluster& cluster) {
-  cluster.set_peer_features({.reads_transitional_configurations = false});
+  cluster.get_hooks().plant_bug("raft.skip_transitions");
   const auto has_four_voters = [&] {
     return cluster.get_core(0).get_log().get_configuration().voters.size() == 4;
   };

@@ -68,9 +68,9 @@ TEST(MembershipChangeTest, RackMayFailAtEveryStepOfTwoOverlappingMoves) {
   }
 }
 
-TEST(MembershipChangeTest, KnownIssueNodeMayFailDuringItsRebuildBeforeFeatureVersionThree) {
+TEST(MembershipChangeTest, FailureDuringARebuildWithoutATransitionLosesTheQuorum) {
   static constexpr auto kStartRebuild = [](CoreCluster& cluster) {
-    cluster.set_peer_features({.reads_transitional_configurations = false});
+    cluster.get_hooks().plant_bug("raft.skip_transitions");
     cluster.replace_disk(2);
   };
   EXPECT_FATAL_FAILURE(expect_quorum_at_every_step(3, {2}, kStartRebuild), "packet_limit=");

@@ -18,7 +18,7 @@ TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
       320, 321, 322, 323, 324, 325, 326, 327,  // Content
       330, 331,                                // Locks
       340, 341, 342, 343, 344, 345, 348, 349,  // Sessions
-      351, 353, 354, 360, 365, 370};           // Leases
+      353, 354, 360, 365, 370};                // Leases
   std::set<uint16_t> administrator_methods = client_methods;
   administrator_methods.insert(
       {100,  1101, 114,  120,  160,         // Leaders, the cluster map, status and activity

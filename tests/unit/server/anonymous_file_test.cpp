@@ -83,13 +83,5 @@ TEST_F(AnonymousFileTest, OnlyRegularFilesCanBeAnonymous) {
       ErrorCode::kInvalidArgument));
 }
 
-TEST_F(AnonymousFileTest, UnfinishedUpgradeRefusesTheCreation) {
-  simulation::ClusterOptions options = make_options(4);
-  options.specification.feature_version = kFeatureVersion1;
-  start_cluster(options);
-  cluster_->get_host(NodeId(1)).kill_process();
-  EXPECT_TRUE(has_error(run_client(create_anonymous_file()), ErrorCode::kNotSupported));
-}
-
 }  // namespace
 }  // namespace reelfs::server

@@ -139,15 +139,9 @@ class BackgroundEncoderTest : public ClusterTest {
   // Returns the follower. The file's next append causes a compaction.
   NodeId write_file_and_stop_follower(size_t node_count) {
     simulation::ClusterOptions options = make_options(node_count);
-    options.specification.feature_version = feature_version_;
     options.node.metadata.files.compaction_extent_count = kFileSize / kWriteSize;
     options.node.metadata.files.inline_limit = 0;
     start_cluster(options);
-    // A node that never starts keeps the feature version from rising.
-    if (feature_version_ < kFeatureVersion3) {
-      EXPECT_TRUE(is_ok(simulator_.run_task(
-          admin::add_node(cluster_->get_admin_connection(), "absent:7000", ""))));
-    }
     create_file("log");
     write_range(0, kFileSize);
     simulator_.run_for(200ms);
@@ -183,7 +177,6 @@ class BackgroundEncoderTest : public ClusterTest {
     return std::round(static_cast<double>(byte_count) / kFileSize);
   }
 
-  FeatureVersion feature_version_ = kFeatureVersion3;
   std::string path_;
   client::OpenFile* file_ = nullptr;
 };
@@ -379,13 +372,6 @@ TEST_F(BackgroundEncoderTest, KnownIssueCompactedDataSurvivesARecoveryInAnAlmost
   const NodeId survivor = compact_file_without_follower(7);
   fill_most_of_the_disks(uint64_t{97} << 30, uint64_t{100} << 30);
   simulator_.run_for(40s);
-  expect_known_loss_in_recovery(survivor);
-}
-
-TEST_F(BackgroundEncoderTest, KnownIssueCompactedDataSurvivesARecoveryDuringAnUpgrade) {
-  feature_version_ = kFeatureVersion2;
-  const NodeId survivor = compact_file_without_follower(7);
-  ASSERT_EQ(collect_status().map->feature_version, kFeatureVersion2);
   expect_known_loss_in_recovery(survivor);
 }
 

@@ -42,13 +42,6 @@ TEST_F(AccessControlTest, DirectoryMoveAcrossTooManyLevelsIsRefused) {
       ErrorCode::kNameTooLong);
 }
 
-TEST_F(AccessControlTest, LeasePollOfAnOlderMountIsDelayed) {
-  RestrictedClient worker = start_worker();
-  const Duration start = simulator_.get_time();
-  EXPECT_TRUE(worker.send_raw(ObsoletePollRequest{LeaseHolderId(1)}).value().empty());
-  EXPECT_GE(simulator_.get_time() - start, ObsoletePollRequest::kMaximumWait);
-}
-
 TEST_F(AccessControlTest, LeasesAndTheirHoldersAreLimitedUntilTheyExpire) {
   RestrictedClient worker = start_worker("worker", "");
   for (uint64_t round = 0; round < 2; ++round) {

@@ -43,8 +43,8 @@ TEST_F(DataDirectoryTest, RefusesAnotherClusterOrNode) {
 }
 
 TEST_F(DataDirectoryTest, RefusesANewerFormat) {
-  write_file("manifest", "reelfs data directory, format 4\nanything");
-  EXPECT_THAT(load_own_manifest().error().message, HasSubstr("has format 4"));
+  write_file("manifest", "reelfs data directory, format 999\nanything");
+  EXPECT_THAT(load_own_manifest().error().message, HasSubstr("has format 999"));
 }
 
 TEST_F(DataDirectoryTest, RefusesForeignContent) {

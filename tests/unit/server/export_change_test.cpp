@@ -346,13 +346,13 @@ using StalledManifestTest = ClusterTest;
 
 TEST_F(StalledManifestTest, NodeInstallsTheMapsOfANewFeatureVersion) {
   simulation::ClusterOptions options = make_options(4);
-  options.specification.feature_version = kFeatureVersion2;
+  options.specification.feature_version = kFeatureVersion3;
   start_cluster(options);
   const NodeId stalled_node(3);
   const auto get_feature_version = [&] {
     return cluster_->get_node(stalled_node).get_map()->feature_version;
   };
-  ASSERT_EQ(get_feature_version(), kFeatureVersion2);
+  ASSERT_EQ(get_feature_version(), kFeatureVersion3);
   cluster_->get_host(stalled_node).set_disk_stalled(true);
   simulator_.run_for(20s);
   EXPECT_EQ(get_feature_version(), kNewestFeatureVersion);

@@ -12,14 +12,14 @@ using FeatureVersionTest = ClusterTest;
 
 TEST_F(FeatureVersionTest, RisesOnlyWhenEveryNodeHasAnswered) {
   simulation::ClusterOptions options = make_options(4);
-  options.specification.feature_version = kFeatureVersion1;
+  options.specification.feature_version = kFeatureVersion3;
   options.node.controller.dead_node_timeout = 10s;
   start_cluster(options);
   cluster_->get_host(NodeId(1)).kill_process();
   start_load();
   simulator_.run_for(30s);
   EXPECT_EQ(collect_status().map->nodes[1].state, NodeState::kDead);
-  EXPECT_EQ(collect_status().map->feature_version, kFeatureVersion1);
+  EXPECT_EQ(collect_status().map->feature_version, kFeatureVersion3);
   EXPECT_THAT(admin::format_status_text(collect_status()), testing::HasSubstr("is unfinished"));
 
   cluster_->start_node(NodeId(1));
@@ -36,20 +36,23 @@ class RemovedOldNodeTest : public ClusterTest {
 
   RemovedOldNodeTest() {
     simulation::ClusterOptions options = make_options(4);
-    options.specification.feature_version = kFeatureVersion1;
+    options.specification.feature_version = kFeatureVersion3;
     options.node.controller.dead_node_timeout = 5s;
     start_cluster(options);
     cluster_->get_host(kOldNode).kill_process();
     simulator_.run_for(40s);
   }
 
-  // Like release 0.2.0, it has no handler for GetSupportedVersionRequest.
   void start_old_node() {
     process_ = &cluster_->get_host(kOldNode).start_process();
     const std::string& address = cluster_->get_address(kOldNode);
     endpoint_ = &process_->create_object<rpc::Endpoint>(
         process_->get_network(),
         rpc::Endpoint::Options{.lane = LaneIndex(), .own_address = address});
+    endpoint_->register_handler<controller::GetSupportedVersionRequest>(
+        PeerRole::kNode,
+        [](controller::GetSupportedVersionRequest,
+           rpc::CallContext) -> Task<Result<FeatureVersion>> { co_return kFeatureVersion3; });
     ASSERT_TRUE(is_ok(process_->get_network().listen_on(address)));
   }
   void remove_old_node() {
@@ -65,7 +68,7 @@ class RemovedOldNodeTest : public ClusterTest {
 TEST_F(RemovedOldNodeTest, VersionRisesOnlyAfterItsExit) {
   start_old_node();
   remove_old_node();
-  EXPECT_EQ(collect_status().map->feature_version, kFeatureVersion1);
+  EXPECT_EQ(collect_status().map->feature_version, kFeatureVersion3);
   cluster_->get_host(kOldNode).kill_process();
   simulator_.run_for(5s);
   EXPECT_EQ(collect_status().map->feature_version, kNewestFeatureVersion);

@@ -128,12 +128,8 @@ TEST_F(FullDiskTest, FullClusterRefusesWithoutWaitingForTheNextReport) {
 // A full cluster whose snapshot "before" has the small file "/frame".
 class FullClusterSnapshotTest : public FullDiskTest {
  protected:
-  explicit FullClusterSnapshotTest(FeatureVersion feature_version = kFeatureVersion3) {
-    simulation::ClusterOptions options = make_options(4);
-    options.specification.feature_version = feature_version;
-    start_cluster(options);
-    // A stopped node keeps the feature version from rising.
-    if (feature_version < kFeatureVersion3) cluster_->get_host(NodeId(2)).kill_process();
+  FullClusterSnapshotTest() {
+    start_cluster(make_options(4));
     inode_ = run_client(publish_file("/frame", 1000)).value();
     EXPECT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(get_connection(), "before"))));
     leave_little_space({0, 1, 2});
@@ -297,47 +293,6 @@ TEST_F(FullClusterSnapshotTest, KnownIssueModeChangesWithoutASnapshotRewriteNoTa
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes_with_tail, byte_limit), "bytes_with_tail");
 }
 
-class FullClusterUpgradeTest : public FullClusterSnapshotTest {
- protected:
-  FullClusterUpgradeTest() : FullClusterSnapshotTest(kFeatureVersion2) {}
-};
-
-TEST_F(FullClusterUpgradeTest, RemovalFreesTheChunksThatNoSnapshotHas) {
-  ASSERT_NO_FATAL_FAILURE(fill_cluster_and_remove_file());
-  EXPECT_EQ(count_chunk_bytes(), 0);
-  published_files_ = {{"/.snapshot/before/frame", published_files_.at("/frame")}};
-  EXPECT_TRUE(is_ok(run_client(read_published_files())));
-}
-
-TEST_F(FullClusterUpgradeTest, RemovalCopiesNoContentIfASnapshotHasTheChunks) {
-  ASSERT_NO_FATAL_FAILURE(fill_cluster_with_file());
-  ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(get_connection(), "after"))));
-  ASSERT_TRUE(
-      is_ok(run_client(session_->set_attributes({.inode = inode_, .size = uint64_t{1} << 30}))));
-  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
-  simulator_.run_for(1min);
-  EXPECT_EQ(count_rows(copied_contents_), 0);
-}
-
-TEST_F(FullClusterUpgradeTest, KnownIssueRemovalFreesTheChunksOfAFileThatHasGrownLittle) {
-  ASSERT_NO_FATAL_FAILURE(fill_cluster_with_file(/*block_count=*/10));
-  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
-  simulator_.run_for(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_chunk_bytes(), 0), "count_chunk_bytes");
-}
-
-TEST_F(FullClusterUpgradeTest, TruncationFreesTheChunksThatNoSnapshotHas) {
-  expect_truncation_frees_chunks();
-}
-
-TEST_F(FullClusterUpgradeTest, KnownIssueTruncationThatWouldOnlyCopyContentIsRefused) {
-  const SetAttributesRequest truncation{.inode = inode_, .size = 0};
-  EXPECT_TRUE(has_error(run_client(session_->set_attributes(truncation)), ErrorCode::kNoSpace));
-  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
-  simulator_.run_for(3s);
-  EXPECT_TRUE(is_ok(run_client(session_->set_attributes(truncation))));
-}
-
 TEST_F(FullClusterSnapshotTest, TruncationFreesChunksAndCopiesNoContent) {
   ASSERT_NO_FATAL_FAILURE(expect_truncation_frees_chunks());
   ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
@@ -405,14 +360,6 @@ TEST_F(FullClusterSnapshotTest, TruncationWithoutASnapshotRewritesNoInlineData) 
     ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = size}))));
     EXPECT_EQ(count_value_bytes(contents_), size);
   }
-}
-
-TEST_F(FullClusterUpgradeTest, TruncationWithoutASnapshotRewritesNoInlineData) {
-  delete_snapshot();
-  EXPECT_TRUE(has_error(run_client(session_->set_attributes({.inode = inode_, .size = 900})),
-                        ErrorCode::kNoSpace));
-  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 0}))));
-  EXPECT_EQ(count_value_bytes(contents_), 0);
 }
 
 TEST_F(FullClusterSnapshotTest, HoleWithoutASnapshotFreesChunksAndRewritesNoInlineData) {

@@ -17,12 +17,11 @@ class VoterCountTest : public ClusterTest {
   }
 };
 
-TEST_F(VoterCountTest, AnUpgradedClusterGrowsToFiveVotersAndSurvivesTwoFailures) {
-  simulation::ClusterOptions options = make_options(6);
-  options.specification.feature_version = kFeatureVersion1;
-  start_cluster(options);
+TEST_F(VoterCountTest, AnExtendedClusterGrowsToFiveVotersAndSurvivesTwoFailures) {
+  start_cluster(make_options(4));
   ASSERT_EQ(collect_status().shards.front().voters.size(), 3);
   start_load();
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(is_ok(cluster_->add_node()));
   ASSERT_TRUE(wait_for_voter_count(5));
   EXPECT_LT(longest_stall_, 250ms);
 
