@@ -17,6 +17,8 @@ class Agent {
   virtual Task<> prepare_run() { co_return; }
   // Returns whether the operation completed with the expected answers.
   virtual Task<bool> run_operation(TimePoint due_time) = 0;
+  // Called after each completed operation, and not timed with it. See Options::retention.
+  virtual Task<> delete_expired_files() { co_return; }
   // How long a closed loop waits, untimed, after a completed operation.
   [[nodiscard]] virtual Duration get_pause() const { return {}; }
   // Called after all operations have finished. Most agents read back the content that they wrote.

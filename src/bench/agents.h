@@ -12,6 +12,7 @@ namespace reelfs::bench {
 struct AgentContext {
   CheckedSession& session;
   const Dataset& dataset;
+  const Options& options;
   // The agent's position among the agents of its load.
   size_t index = 0;
   size_t agent_count = 1;

@@ -11,6 +11,9 @@ namespace {
 // The number of files of a shot, of shots of a sequence and of sequences of a show.
 constexpr uint64_t kArchiveFanOut = 100;
 constexpr uint64_t kFirstFrameNumber = 1001;
+constexpr uint64_t kInlineFileSize = 2 << 10;
+// Above the inline limit of 64 KiB.
+constexpr uint64_t kExtentFileSize = 80 << 10;
 constexpr std::array kRenderLayers = {"beauty", "diffuse_direct", "specular", "cryptomatte",
                                       "depth",  "motion_vectors", "volume"};
 
@@ -42,7 +45,7 @@ class FillAgent final : public Agent {
   }
 
  private:
-  // Files are created in order, so a shot that has its last file is complete.
+  // Files are created in order, so a shot that has its last file lacks at most that file's content.
   Task<bool> fill_shot(uint64_t shot) {
     CheckedSession& session = context_.session;
     InodeId directory = kRootInode;
@@ -54,13 +57,36 @@ class FillAgent final : public Agent {
       directory = *child;
     }
     const uint64_t end = std::min((shot + 1) * kArchiveFanOut, file_count_);
-    if (co_await session.find_entry({directory, make_file_name(end - 1)}, FileType::kRegular))
-      co_return true;
+    const EntryName last_entry{directory, make_file_name(end - 1)};
+    if (co_await session.find_entry(last_entry, FileType::kRegular))
+      co_return get_file_size(end - 1) == 0 || co_await fill_file(directory, end - 1);
     for (uint64_t file = shot * kArchiveFanOut; file < end; ++file) {
-      const EntryName entry{directory, make_file_name(file)};
-      if (!co_await session.create_or_find_entry(entry, FileType::kRegular)) co_return false;
+      if (!co_await fill_file(directory, file)) co_return false;
     }
     co_return true;
+  }
+
+  [[nodiscard]] uint64_t get_file_size(uint64_t file) const {
+    const Options& options = context_.options;
+    const uint64_t percentile = file % 100;
+    if (percentile < options.extent_percent) return kExtentFileSize;
+    return percentile < options.extent_percent + options.inline_percent ? kInlineFileSize : 0;
+  }
+
+  Task<bool> fill_file(InodeId directory, uint64_t file) {
+    CheckedSession& session = context_.session;
+    const EntryName entry{directory, make_file_name(file)};
+    const FileContent content{file, get_file_size(file)};
+    if (content.size == 0)
+      co_return (co_await session.create_or_find_entry(entry, FileType::kRegular)).has_value();
+    // An interrupted run may have created the file without its content.
+    if (co_await session.find_entry(entry, FileType::kRegular) &&
+        !co_await session.remove_file(entry)) {
+      co_return false;
+    }
+    const std::optional<WrittenFile> written = co_await session.write_new_file(entry, content);
+    if (!written) co_return false;
+    co_return co_await session.check_content(written->inode, content);
   }
 
   AgentContext context_;

@@ -1,5 +1,7 @@
 #include "bench/benchmark.h"
 
+#include <set>
+
 #include "base/codec.h"
 #include "bench/echo_chain.h"
 #include "bench/loop_runner.h"
@@ -66,6 +68,7 @@ class Coordinator {
 
   // Returns an error only for a failure of the group. Other failures are in the measurements.
   Task<Status> run_workload() {
+    CO_RETURN_IF_ERROR(co_await check_capacity());
     CO_ASSIGN_OR_RETURN(bool has_succeeded,
                         co_await agree_on_success(co_await run_phase(&LoopRunner::open_sessions)));
     if (!has_succeeded) co_return Status();
@@ -104,6 +107,18 @@ class Coordinator {
     co_return Status();
   }
 
+  Task<Status> check_capacity() {
+    if (!environment_.check_capacity) co_return Status();
+    std::vector<size_t> indexes;
+    for (const Slot& slot : slots_) slot.runner->add_mount_indexes(indexes);
+    const Status status = environment_.check_capacity(
+        std::set(indexes.begin(), indexes.end()).size(), indexes.size());
+    CO_ASSIGN_OR_RETURN(const bool has_capacity, co_await agree_on_success(status.has_value()));
+    if (has_capacity || !status) co_return status;
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "another process of the group has too many mounts");
+  }
+
   Task<Result<bool>> agree_on_success(bool has_succeeded) {
     CO_ASSIGN_OR_RETURN(const auto failure_counts,
                         co_await exchange_values(group_, has_succeeded ? 0 : 1));
@@ -113,6 +128,9 @@ class Coordinator {
   [[nodiscard]] bool is_first_process() const { return context_.options.process_index == 0; }
 
   Task<bool> run_loads() {
+    // Without a warm-up, this reading must precede the first operation.
+    Result<RequestCounts> initial_counts;
+    if (environment_.read_request_counts) initial_counts = environment_.read_request_counts();
     const TimePoint start = get_loop().get_time() + kStartDelay + context_.options.warm_up;
     const TimePoint end = start + context_.options.duration;
     result_.start_time =
@@ -122,6 +140,8 @@ class Coordinator {
       if (meter)
         meters.spawn_task(measure_consumption(meter, start, end, result_.consumption[name]));
     }
+    if (environment_.read_request_counts)
+      meters.spawn_task(count_requests(std::move(initial_counts), start, end));
     if (!environment_.echo_addresses.empty()) meters.spawn_task(measure_network(start, end));
     const bool has_finished =
         co_await run_on_all_loops([=](Slot& slot) { return slot.runner->run_loads(start, end); });
@@ -163,6 +183,22 @@ class Coordinator {
     co_await measure_echo_chains(*environment_.echo_network, environment_.echo_addresses, recorder,
                                  end);
     result_.measurements.merge_from(recorder.get_measurements());
+  }
+
+  Task<> count_requests(Result<RequestCounts> before, TimePoint start, TimePoint end) {
+    if (context_.options.warm_up > Duration()) {
+      co_await sleep_for(start - get_loop().get_time());
+      before = environment_.read_request_counts();
+    }
+    co_await sleep_for(end - get_loop().get_time());
+    const Result<RequestCounts> after = environment_.read_request_counts();
+    if (!before || !after) {
+      result_.measurements.errors.add_failure(describe_error((before ? after : before).error()));
+      co_return;
+    }
+    for (const auto& [name, count] : *after) {
+      if (count > (*before)[name]) result_.request_counts[name] = count - (*before)[name];
+    }
   }
 
   static Task<> measure_consumption(const Meter& read_meter, TimePoint start, TimePoint end,

@@ -19,12 +19,18 @@ class Dataset;
 
 // Returns how much of a resource has been consumed so far. It is called every second of the run.
 using Meter = std::function<uint64_t()>;
+// By the name of the counter.
+using RequestCounts = std::map<std::string, uint64_t>;
 
 struct Environment {
   std::vector<EventLoop*> loops;
   ConnectorFactory make_connector;
   // By the name of the resource. Empty meters are ignored.
   std::map<std::string, Meter> meters;
+  // If set, it is called at the start and at the end of the measurement.
+  std::function<Result<RequestCounts>()> read_request_counts;
+  // If set, it can refuse this process's share of the run before any session is opened.
+  std::function<Status(size_t mount_count, size_t session_count)> check_capacity;
   // If set, it gets the created dataset, and the sessions do not look up its nodes before the run.
   std::function<void(const Dataset&)> adopt_dataset;
   // See measure_echo_chains. The network is required if there are addresses.
@@ -47,6 +53,8 @@ struct RunResult {
   std::optional<size_t> recorded_frame_count;
   // What the meters of all processes counted during the measurement.
   std::map<std::string, uint64_t> consumption;
+  // The request counters that grew during the measurement.
+  RequestCounts request_counts;
 };
 
 // Sets up, runs and verifies a workload. Returns an error only for invalid options or a failure of

@@ -21,12 +21,6 @@ std::string describe_file(const std::optional<FileInfo>& file) {
                      file->size);
 }
 
-// The size of a directory is not specified.
-FileInfo clear_directory_size(FileInfo file) {
-  if (file.type == FileType::kDirectory) file.size = 0;
-  return file;
-}
-
 // True for the errors that contradict the acknowledged namespace, as opposed to a failure to serve.
 bool is_wrong_answer(ErrorCode code) {
   return code == ErrorCode::kNotFound || code == ErrorCode::kAlreadyExists ||
@@ -39,6 +33,13 @@ bool is_wrong_answer(ErrorCode code) {
 
 void ListingDigest::add_entry(std::string_view name, InodeId inode) {
   merge_from({.entry_count = 1, .hash_sum = mix_seeds(compute_crc32c(name), inode.value)});
+}
+
+void ListingDigest::remove_entry(std::string_view name, InodeId inode) {
+  ListingDigest removed;
+  removed.add_entry(name, inode);
+  entry_count -= removed.entry_count;
+  hash_sum -= removed.hash_sum;
 }
 
 void ListingDigest::merge_from(const ListingDigest& other) {
@@ -237,6 +238,22 @@ Task<RenameOutcome> CheckedSession::rename_entry(const EntryName& source,
   }
   report_error(describe_call("rename", source), status.error());
   co_return RenameOutcome::kFailed;
+}
+
+Task<bool> CheckedSession::remove_file(const EntryName& entry) {
+  const TimePoint start_time = get_loop().get_time();
+  const Status status = co_await session_->remove_file(entry);
+  recorder_.record_call(start_time);
+  if (!status) co_return report_error(describe_call("removal", entry), status.error());
+  recorder_.record_latency(Metric::kDelete, start_time);
+  co_return true;
+}
+
+Task<bool> CheckedSession::run_on_mount(std::string_view description, MountFunction function) {
+  const Status status = co_await session_->run_on_mount(function);
+  recorder_.record_progress();
+  if (has_error(status, kWrongAnswer)) co_return report_violation(status.error().message);
+  co_return status.has_value() || report_error(description, status.error());
 }
 
 Task<std::unique_ptr<HeldFile>> CheckedSession::create_unlinked_file(const EntryName& entry) {

@@ -11,6 +11,7 @@ namespace reelfs::bench {
 // An order-independent summary of directory entries, which verifies a listing in constant memory.
 struct ListingDigest {
   void add_entry(std::string_view name, InodeId inode);
+  void remove_entry(std::string_view name, InodeId inode);
   void merge_from(const ListingDigest& other);
   friend bool operator==(const ListingDigest&, const ListingDigest&) = default;
 
@@ -48,6 +49,10 @@ class CheckedSession {
   Task<std::optional<WrittenFile>> write_new_file(const EntryName& entry, FileContent content);
   Task<RenameOutcome> rename_entry(const EntryName& source, const EntryName& destination,
                                    bool may_form_loop = false);
+  // Records the call as Metric::kDelete.
+  Task<bool> remove_file(const EntryName& entry);
+  // Does not time `function`. `description` names it in a failure.
+  Task<bool> run_on_mount(std::string_view description, MountFunction function);
 
   Task<std::unique_ptr<HeldFile>> create_unlinked_file(const EntryName& entry);
   // Appends the part of `content` from `offset` on, which must be the file's size.

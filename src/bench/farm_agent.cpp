@@ -28,8 +28,7 @@ class FarmAgent final : public Agent {
   }
 
   Task<bool> run_operation(TimePoint due_time) override {
-    const double choice =
-        generate_fraction(context_.random) * (kFarmStatRate + kFarmCreateRate + kFarmPublishRate);
+    const double choice = choose_call(due_time);
     Metric metric = Metric::kPublish;
     bool has_succeeded = false;
     const TimePoint start_time = get_loop().get_time();
@@ -52,6 +51,11 @@ class FarmAgent final : public Agent {
     co_return has_succeeded;
   }
 
+  Task<> delete_expired_files() override {
+    co_await creator_->delete_expired_files();
+    co_await publisher_->delete_expired_files();
+  }
+
   Task<> run_untimed_work() override { return publisher_->run_untimed_work(); }
   void add_expected_entries(ExpectedListings& listings) const override {
     creator_->add_expected_entries(listings);
@@ -64,6 +68,20 @@ class FarmAgent final : public Agent {
   }
   [[nodiscard]] bool is_in_working_set(const Node* directory) const {
     return std::ranges::count(working_set_, directory) > 0;
+  }
+
+  // Returns a point in the consecutive ranges of the stat, create and publish rates.
+  double choose_call(TimePoint due_time) {
+    constexpr double kOtherRate = kFarmStatRate + kFarmCreateRate;
+    const std::optional<Duration> interval = context_.options.frame_interval;
+    if (!interval) return generate_fraction(context_.random) * (kOtherRate + kFarmPublishRate);
+    if (!next_publish_time_) {
+      next_publish_time_ =
+          due_time + std::chrono::round<Duration>(*interval * generate_fraction(context_.random));
+    }
+    if (due_time < *next_publish_time_) return generate_fraction(context_.random) * kOtherRate;
+    next_publish_time_ = due_time + *interval;
+    return kOtherRate;
   }
 
   // Directories repeat only after the worker has used all.
@@ -96,6 +114,7 @@ class FarmAgent final : public Agent {
   std::unique_ptr<Agent> publisher_;
   std::vector<const Node*> working_set_;
   size_t next_new_index_;
+  std::optional<TimePoint> next_publish_time_;
 };
 
 }  // namespace

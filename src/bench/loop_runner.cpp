@@ -31,17 +31,22 @@ LoopRunner::LoopRunner(const RunContext& context, size_t loop_index,
       loop_index_(loop_index),
       random_(mix_seeds(context.options.seed, loop_index)),
       connector_(std::move(connector)) {
+  size_t first_mount_index = 0;
   for (size_t load_index = 0; load_index < context.workload.loads.size(); ++load_index) {
     const Load& load = context.workload.loads[load_index];
+    const size_t sessions_per_mount =
+        load.metric == Metric::kOperation ? context.options.sessions_per_mount : 1;
     for (size_t index = 0; index < load.session_count; ++index) {
       if (index / kMoveGroupSize % context.loop_count != loop_index) continue;
       if (load.has_independent_sessions || assignments_.empty() ||
           assignments_.back().load_index != load_index) {
         schedules_.emplace_back();
       }
-      assignments_.push_back({load_index, index, schedules_.size() - 1});
+      assignments_.push_back({load_index, index, schedules_.size() - 1,
+                              first_mount_index + (index / sessions_per_mount)});
       schedules_.back().rate += load.rate / static_cast<double>(load.session_count);
     }
+    first_mount_index += (load.session_count + sessions_per_mount - 1) / sessions_per_mount;
   }
 }
 
@@ -64,7 +69,8 @@ Task<bool> LoopRunner::run_while_progressing(std::string_view phase, Task<> task
 Task<> LoopRunner::open_remaining_sessions(size_t& next_index) {
   while (next_index < sessions_.size() && get_measurements().errors.count == 0) {
     const size_t index = next_index++;
-    Result<std::unique_ptr<ProtocolSession>> session = co_await connector_->open_session();
+    Result<std::unique_ptr<ProtocolSession>> session =
+        co_await connector_->open_session(assignments_[index].mount_index);
     recorder_.record_progress();
     if (session) {
       sessions_[index] =
@@ -107,11 +113,12 @@ Task<bool> LoopRunner::run_setup(Task<> task) {
 
 Task<bool> LoopRunner::create_agents() {
   for (size_t index = 0; index < assignments_.size(); ++index) {
-    const auto [load_index, agent_index, schedule_index] = assignments_[index];
+    const auto [load_index, agent_index, schedule_index, mount_index] = assignments_[index];
     const Load& load = context_.workload.loads[load_index];
     const uint64_t agent_id = mix_seeds(load_index, agent_index);
     agents_.push_back(load.make_agent({.session = *sessions_[index],
                                        .dataset = context_.dataset,
+                                       .options = context_.options,
                                        .index = agent_index,
                                        .agent_count = load.session_count,
                                        .random = Random(mix_seeds(context_.options.seed, agent_id)),
@@ -140,7 +147,10 @@ TimePoint LoopRunner::take_due_time(Schedule& schedule) {
 
 Task<> LoopRunner::run_agent(size_t index, TimePoint start, TimePoint end) {
   Schedule& schedule = schedules_[assignments_[index].schedule_index];
-  const Metric metric = context_.workload.loads[assignments_[index].load_index].metric;
+  const Load& load = context_.workload.loads[assignments_[index].load_index];
+  if (!load.runs_operations) co_return;
+  const Duration idle_time =
+      load.metric == Metric::kOperation ? context_.options.idle_time : Duration();
   while (true) {
     const TimePoint now = get_loop().get_time();
     if (now >= end + kBacklogTimeout) co_return;
@@ -148,8 +158,10 @@ Task<> LoopRunner::run_agent(size_t index, TimePoint start, TimePoint end) {
     if (due_time >= end) co_return;
     if (due_time > now) co_await sleep_for(due_time - now);
     if (co_await agents_[index]->run_operation(due_time)) {
-      recorder_.record_latency(metric, due_time);
-      const Duration pause = agents_[index]->get_pause();
+      recorder_.record_latency(load.metric, due_time);
+      if (context_.options.retention) co_await agents_[index]->delete_expired_files();
+      const Duration pause =
+          std::min(agents_[index]->get_pause() + idle_time, end - get_loop().get_time());
       if (schedule.rate == 0 && pause > Duration()) co_await sleep_for(pause);
     } else if (get_loop().get_time() == now) {
       // A failure that needs no round trip would otherwise monopolize the loop.
@@ -183,6 +195,10 @@ Task<bool> LoopRunner::run_loads(TimePoint start, TimePoint end) {
     get_measurements().unissued_count += std::llround(backlog.count() * schedule.rate);
   }
   co_return has_finished;
+}
+
+void LoopRunner::add_mount_indexes(std::vector<size_t>& indexes) const {
+  for (const Assignment& assignment : assignments_) indexes.push_back(assignment.mount_index);
 }
 
 void LoopRunner::add_expected_entries(ExpectedListings& listings) const {

@@ -40,6 +40,8 @@ class LoopRunner {
 
   // May be called from another loop between phases.
   void add_expected_entries(ExpectedListings& listings) const;
+  // Appends the index of the mount of each session.
+  void add_mount_indexes(std::vector<size_t>& indexes) const;
   Measurements& get_measurements() { return recorder_.get_measurements(); }
 
  private:
@@ -56,6 +58,7 @@ class LoopRunner {
     size_t load_index = 0;
     size_t agent_index = 0;
     size_t schedule_index = 0;
+    size_t mount_index = 0;
   };
 
   Task<> open_remaining_sessions(size_t& next_index);

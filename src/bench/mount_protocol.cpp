@@ -2,8 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "bench/mount_process.h"
-#include "bench/system_calls.h"
+#include "bench/ordinary_users.h"
 #include "runtime/semaphore.h"
 
 namespace reelfs::bench {
@@ -34,13 +33,24 @@ class MountedFile final : public HeldFile {
   std::shared_ptr<UnlinkedFile> file_;
 };
 
+struct SessionThreads {
+  // A worker makes one call at a time, on this thread.
+  UserWorkerPool worker;
+  // For the concurrent calls that create the dataset.
+  UserWorkerPool setup;
+  // Keeps the identity of the process.
+  WorkerPool& privileged;
+};
+
 class MountSession final : public ProtocolSession {
  public:
-  // A worker makes one call at a time, on `thread`. The concurrent calls that create the dataset
-  // also use `shared_threads`.
-  MountSession(PathTable& paths, WorkerPool& thread, WorkerPool& shared_threads,
-               std::unique_ptr<MountProcess> mount)
-      : paths_(paths), thread_(thread), shared_threads_(shared_threads), mount_(std::move(mount)) {}
+  // `mount` is null for an existing mount.
+  MountSession(MountContext& context, SessionThreads threads, std::string mount_point,
+               std::shared_ptr<MountProcess> mount)
+      : context_(context),
+        threads_(std::move(threads)),
+        mount_point_(std::move(mount_point)),
+        mount_(std::move(mount)) {}
 
   Task<Status> walk_through_entry(const EntryName& /*entry*/) override { co_return Status(); }
 
@@ -54,6 +64,8 @@ class MountSession final : public ProtocolSession {
 
   Task<Result<InodeId>> create_entry(const EntryName& entry, FileType type,
                                      std::string_view symlink_target) override {
+    if (context_.uses_ordinary_users && entry.directory == kRootInode)
+      co_return co_await create_top_directory(entry);
     const auto create = [type, target = std::string(symlink_target)](const std::string& path) {
       return create_path(path, type, target);
     };
@@ -65,8 +77,8 @@ class MountSession final : public ProtocolSession {
 
   Task<Result<WrittenFile>> write_new_file(const EntryName& entry, const ContentPattern& pattern,
                                            FileContent content) override {
-    const auto write = [pattern, content](const std::string& path) {
-      return write_path(path, pattern, content);
+    const auto write = [pattern, content, mode = context_.create_mode](const std::string& path) {
+      return write_path(path, pattern, content, mode);
     };
     CO_ASSIGN_OR_RETURN(const WrittenPath file, co_await call_with_path<WrittenPath>(entry, write));
     paths_.add_entry(entry, file.inode);
@@ -91,10 +103,10 @@ class MountSession final : public ProtocolSession {
     CO_RETURN_IF_ERROR(co_await call_with_path<void>({inode}, open));
     for (const FileRange& range : ranges) {
       const auto read = [reader, range] { return reader->read_range(range); };
-      CO_ASSIGN_OR_RETURN(const Bytes data, co_await run_blocking(thread_, read));
+      CO_ASSIGN_OR_RETURN(const Bytes data, co_await run_blocking(threads_.worker, read));
       visitor(range.offset, data.get_view());
     }
-    co_return co_await run_blocking(thread_, [reader] { return reader->close_file(); });
+    co_return co_await run_blocking(threads_.worker, [reader] { return reader->close_file(); });
   }
 
   Task<Result<std::string>> read_symlink(InodeId inode) override {
@@ -103,7 +115,7 @@ class MountSession final : public ProtocolSession {
 
   Task<Status> rename_entry(const EntryName& source, const EntryName& destination) override {
     const auto rename = [&] {
-      return run_blocking(thread_, [from = get_path(source), to = get_path(destination)] {
+      return run_blocking(threads_.worker, [from = get_path(source), to = get_path(destination)] {
         return rename_path(from, to);
       });
     };
@@ -127,27 +139,49 @@ class MountSession final : public ProtocolSession {
     const auto file = std::make_shared<UnlinkedFile>();
     const auto create = [file](const std::string& path) { return file->create_and_unlink(path); };
     CO_RETURN_IF_ERROR(co_await call_with_path<void>(entry, create));
-    co_return std::make_unique<MountedFile>(thread_, file);
+    co_return std::make_unique<MountedFile>(threads_.worker, file);
+  }
+
+  Task<Status> remove_file(const EntryName& entry) override {
+    // The file system may reuse the inode number as soon as the file is gone.
+    paths_.remove_entry(entry);
+    return call_with_path<void>(entry, unlink_path);
+  }
+
+  Task<Status> run_on_mount(const MountFunction& function) override {
+    return run_blocking(threads_.worker, std::bind_front(function, mount_point_));
   }
 
   Task<Status> close_session() override {
-    return run_blocking(thread_, [mount = std::move(mount_)]() mutable {
+    return run_blocking(threads_.privileged, [mount = std::move(mount_)]() mutable {
       mount.reset();
       return Status();
     });
   }
 
  private:
+  // Only root can write to the root of a new file system, and an export squashes root.
+  Task<Result<InodeId>> create_top_directory(const EntryName& entry) {
+    const auto create = std::bind_front(create_group_directory, get_path(entry));
+    Status status = co_await run_blocking(threads_.setup, create);
+    if (has_error(status, ErrorCode::kAccessDenied))
+      status = co_await run_blocking(threads_.privileged, create);
+    CO_RETURN_IF_ERROR(status);
+    CO_ASSIGN_OR_RETURN(const FileInfo info, co_await look_up_entry(entry));
+    paths_.add_entry(entry, info.inode);
+    co_return info.inode;
+  }
+
   // An entry without a name stands for the inode in entry.directory.
   [[nodiscard]] std::string get_path(const EntryName& entry) const {
-    return mount_->get_mount_point() + paths_.get_path(entry.directory, moved_shots_) +
+    return mount_point_ + paths_.get_path(entry.directory, moved_shots_) +
            (entry.name.empty() ? "" : "/") + entry.name;
   }
 
   template <typename T>
   Task<Result<T>> call_with_path(EntryName entry,
                                  std::function<Result<T>(const std::string&)> function) {
-    WorkerPool& pool = pending_call_count_++ == 0 ? thread_ : shared_threads_;
+    WorkerPool& pool = pending_call_count_++ == 0 ? threads_.worker : threads_.setup;
     const absl::Cleanup finish_call = [this] { --pending_call_count_; };
     const auto call = [&] {
       return run_blocking(pool, [function, path = get_path(entry)] { return function(path); });
@@ -167,35 +201,59 @@ class MountSession final : public ProtocolSession {
     }
   }
 
-  PathTable& paths_;
-  WorkerPool& thread_;
-  WorkerPool& shared_threads_;
+  MountContext& context_;
+  PathTable& paths_ = context_.paths;
+  SessionThreads threads_;
   size_t pending_call_count_ = 0;
-  std::unique_ptr<MountProcess> mount_;
+  std::string mount_point_;
+  std::shared_ptr<MountProcess> mount_;
   PathTable::MovedShots moved_shots_;
 };
+
+Result<std::shared_ptr<MountProcess>> find_or_start_mount(MountContext& context,
+                                                          size_t mount_index) {
+  std::unique_lock context_lock(context.daemon_mutex);
+  SharedMount& shared = context.mounts[mount_index];
+  context_lock.unlock();
+  const std::scoped_lock mount_lock(shared.mutex);
+  std::shared_ptr<MountProcess> mount = shared.process.lock();
+  if (mount) return mount;
+  ASSIGN_OR_RETURN(mount, MountProcess::start_mount(context.mount_command));
+  shared.process = mount;
+  context_lock.lock();
+  context.daemon_ids.push_back(mount->get_process_id());
+  return mount;
+}
 
 class MountConnector final : public Connector {
  public:
   explicit MountConnector(MountContext& context) : context_(context) {}
 
-  Task<Result<std::unique_ptr<ProtocolSession>>> open_session() override {
+  Task<Result<std::unique_ptr<ProtocolSession>>> open_session(size_t mount_index) override {
     const Semaphore::Permit permit = co_await mount_slots_.acquire();
-    WorkerPool& thread = context_.process.create_worker_pool("worker", 1);
-    const auto start = [command = context_.mount_command] {
-      return MountProcess::start_mount(command);
-    };
-    CO_ASSIGN_OR_RETURN(std::unique_ptr<MountProcess> mount, co_await run_blocking(thread, start));
-    {
-      const std::scoped_lock lock(context_.daemon_mutex);
-      context_.daemon_ids.push_back(mount->get_process_id());
+    const std::vector<std::string>& existing = context_.existing_mounts;
+    std::shared_ptr<MountProcess> mount;
+    if (existing.empty()) {
+      const auto start = std::bind_front(find_or_start_mount, std::ref(context_), mount_index);
+      CO_ASSIGN_OR_RETURN(mount, co_await run_blocking(mount_threads_, start));
     }
-    co_return std::make_unique<MountSession>(context_.paths, thread, shared_threads_,
-                                             std::move(mount));
+    const SessionThreads threads{
+        {context_.process.create_worker_pool("worker", 1), choose_user(1 + mount_index)},
+        {shared_threads_, choose_user(0)},
+        mount_threads_};
+    co_return std::make_unique<MountSession>(
+        context_, threads,
+        mount ? mount->get_mount_point() : existing[mount_index % existing.size()], mount);
   }
 
  private:
+  [[nodiscard]] std::optional<uid_t> choose_user(size_t index) const {
+    if (!context_.uses_ordinary_users) return std::nullopt;
+    return kOwnerUserId + index;
+  }
+
   MountContext& context_;
+  WorkerPool& mount_threads_ = context_.process.create_worker_pool("mount", kMountConcurrency);
   WorkerPool& shared_threads_ = context_.process.create_worker_pool("setup", kSharedThreadCount);
   Semaphore mount_slots_{kMountConcurrency};
 };

@@ -101,6 +101,10 @@ class NativeSession final : public ProtocolSession {
     return session_->rename_entry({}, source, destination);
   }
 
+  Task<Status> remove_file(const EntryName& entry) override {
+    return session_->remove_entry({}, entry);
+  }
+
   // Uses the server's pages directly, because DirectoryReader would hide a duplicate entry.
   Task<Status> list_directory(InodeId directory, EntryVisitor visitor) override {
     ReadDirectoryRequest request{.directory = directory};
@@ -133,7 +137,7 @@ class NativeConnector final : public Connector {
         options_(std::move(options)),
         sessions_per_client_(sessions_per_client) {}
 
-  Task<Result<std::unique_ptr<ProtocolSession>>> open_session() override {
+  Task<Result<std::unique_ptr<ProtocolSession>>> open_session(size_t /*mount_index*/) override {
     if (session_count_++ % sessions_per_client_ == 0) {
       clients_.push_back(std::make_unique<client::Client>(network_, options_));
     }

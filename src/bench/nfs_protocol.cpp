@@ -246,7 +246,7 @@ class NfsConnector final : public Connector {
  public:
   explicit NfsConnector(std::shared_ptr<NfsContext> context) : context_(std::move(context)) {}
 
-  Task<Result<std::unique_ptr<ProtocolSession>>> open_session() override {
+  Task<Result<std::unique_ptr<ProtocolSession>>> open_session(size_t /*mount_index*/) override {
     CO_ASSIGN_OR_RETURN(auto session, co_await nfs_client::Session::create_session(
                                           context_->network, context_->options));
     CO_ASSIGN_OR_RETURN(nfs_client::Object root, co_await nfs_client::look_up_root(*session));

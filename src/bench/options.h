@@ -22,6 +22,14 @@ struct Options {
   double surge_factor = 2;
   Duration surge_duration{};
   uint64_t seed = 1;
+  // A session of a closed main load waits for this long after each operation.
+  Duration idle_time{};
+  // If set, a worker of `farm` publishes at this interval instead of at the studio's peak rate.
+  std::optional<Duration> frame_interval;
+  // If set, each session deletes the files that it has written when they reach this age.
+  std::optional<Duration> retention;
+  // This many sessions of the main load share a mount.
+  size_t sessions_per_mount = 1;
   // Default: the workload's own frame size.
   std::optional<uint64_t> frame_size;
   // When the frames occupy this many bytes, new frames replace old ones.
@@ -40,6 +48,13 @@ struct Options {
   size_t directory_count = 1024;
   // The size of the archive of `fill` and `random-stat`. At least 1.
   uint64_t file_count = 1'000'000;
+  // The shares of the archive's files with inline data and with an extent. The others are empty.
+  uint64_t inline_percent = 10;
+  uint64_t extent_percent = 1;
+  // Package releases per second beside `task`.
+  double release_rate = 0;
+  // A task that misses a release or a move is counted, but is no violation.
+  bool allows_stale_tasks = false;
   // The loads beside `render` (moves) and `peak` (both). 0 turns a load off.
   double move_rate = 100;
   double publish_rate = 1000;

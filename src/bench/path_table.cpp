@@ -20,6 +20,12 @@ void PathTable::add_entry(const EntryName& entry, InodeId inode) {
   inodes_[{entry.directory, entry.name}] = inode;
 }
 
+void PathTable::remove_entry(const EntryName& entry) {
+  const std::unique_lock lock(mutex_);
+  const auto removed = inodes_.extract(std::pair(entry.directory, entry.name));
+  if (!removed.empty()) entries_.erase(removed.mapped());
+}
+
 void PathTable::rename_entry(const EntryName& source, const EntryName& destination) {
   const std::unique_lock lock(mutex_);
   const auto moved = inodes_.extract(std::pair(source.directory, source.name));

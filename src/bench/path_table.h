@@ -24,6 +24,7 @@ class PathTable {
 
   void add_dataset(const Dataset& dataset);
   void add_entry(const EntryName& entry, InodeId inode);
+  void remove_entry(const EntryName& entry);
   // Has no effect for a shot.
   void rename_entry(const EntryName& source, const EntryName& destination);
 

@@ -27,6 +27,12 @@ struct FileInfo {
   friend bool operator==(const FileInfo&, const FileInfo&) = default;
 };
 
+// The size of a directory is not specified.
+inline FileInfo clear_directory_size(FileInfo file) {
+  if (file.type == FileType::kDirectory) file.size = 0;
+  return file;
+}
+
 struct WrittenFile {
   InodeId inode;
   // When the reply to the create arrived.
@@ -35,6 +41,11 @@ struct WrittenFile {
 
 using DataVisitor = absl::FunctionRef<void(uint64_t offset, std::string_view data)>;
 using EntryVisitor = absl::FunctionRef<void(std::string_view name, InodeId inode)>;
+// Makes blocking system calls below `mount_point`. It must own the data that it uses.
+using MountFunction = std::function<Status(const std::string& mount_point)>;
+
+// The error of a MountFunction whose system call succeeded with an unexpected result.
+inline constexpr ErrorCode kWrongAnswer = ErrorCode::kCorruptData;
 
 // A file that stays open across operations. Its session outlives it.
 class HeldFile {
@@ -84,6 +95,12 @@ class ProtocolSession {
     co_return make_error(ErrorCode::kNotSupported,
                          "this workload needs --protocol native or mount");
   }
+  virtual Task<Status> remove_file(const EntryName& /*entry*/) {
+    co_return make_error(ErrorCode::kNotSupported, "deletions need --protocol native or mount");
+  }
+  virtual Task<Status> run_on_mount(const MountFunction& /*function*/) {
+    co_return make_error(ErrorCode::kNotSupported, "this workload needs --protocol mount");
+  }
   virtual Task<Status> close_session() = 0;
 };
 
@@ -91,7 +108,8 @@ class ProtocolSession {
 class Connector {
  public:
   virtual ~Connector() = default;
-  virtual Task<Result<std::unique_ptr<ProtocolSession>>> open_session() = 0;
+  // On mounts, the sessions of a process with the same `mount_index` share one.
+  virtual Task<Result<std::unique_ptr<ProtocolSession>>> open_session(size_t mount_index) = 0;
 };
 
 // Called once on each event loop.

@@ -38,6 +38,8 @@ void Measurements::merge_from(const Measurements& other) {
   read_bytes += other.read_bytes;
   written_bytes += other.written_bytes;
   unissued_count += other.unissued_count;
+  system_call_count += other.system_call_count;
+  stale_task_count += other.stale_task_count;
   violations.merge_from(other.violations);
   errors.merge_from(other.errors);
 }
@@ -81,6 +83,11 @@ void Recorder::record_publish(PublishSample sample, TimePoint due_time) {
   sample.due_time = due_time - start_;
   sample.process_index = options_.process_index;
   measurements_.publish_trace.push_back(sample);
+}
+
+void Recorder::record_system_calls(uint64_t count) {
+  const TimePoint now = get_loop().get_time();
+  if (is_running_ && now >= start_ && now < end_) measurements_.system_call_count += count;
 }
 
 void Recorder::record_call(TimePoint start_time, uint64_t read_bytes, uint64_t written_bytes) {

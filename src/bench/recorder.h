@@ -37,6 +37,16 @@ enum class Metric : uint8_t {
   kEchoChain,
   kTileReads,
   kStreamFrame,
+  kVersions,
+  kLibraries,
+  kImports,
+  kPlugins,
+  kLog,
+  kFrames,
+  kFirstTask,
+  kLaterTask,
+  kRelease,
+  kDelete,
 };
 inline constexpr std::array kMetricNames = {"operation",
                                             "publish",
@@ -60,7 +70,17 @@ inline constexpr std::array kMetricNames = {"operation",
                                             "cold_stat",
                                             "echo_chain",
                                             "tile_reads",
-                                            "stream_frame"};
+                                            "stream_frame",
+                                            "versions",
+                                            "libraries",
+                                            "imports",
+                                            "plugins",
+                                            "log",
+                                            "frames",
+                                            "first_task",
+                                            "later_task",
+                                            "release",
+                                            "delete"};
 
 struct MetricSamples {
   // Includes the operations that finished after the end of the run.
@@ -117,6 +137,10 @@ struct Measurements {
   uint64_t written_bytes = 0;
   // Open loop: the estimated number of operations that were due but never started.
   uint64_t unissued_count = 0;
+  // Of the tasks of `task` that finished within the run.
+  uint64_t system_call_count = 0;
+  // The tasks that missed a release or a move, including those of the warm-up.
+  uint64_t stale_task_count = 0;
   // Wrong answers.
   FailureLog violations;
   // Calls that failed or never finished.
@@ -137,6 +161,7 @@ class Recorder {
   void record_publish(PublishSample sample, TimePoint due_time);
   // Records a ProtocolSession call that has finished now.
   void record_call(TimePoint start_time, uint64_t read_bytes = 0, uint64_t written_bytes = 0);
+  void record_system_calls(uint64_t count);
   void record_progress() { ++progress_count_; }
   [[nodiscard]] uint64_t get_progress_count() const { return progress_count_; }
   Measurements& get_measurements() { return measurements_; }

@@ -75,6 +75,7 @@ Json describe_summary(const Options& options, const RunResult& result) {
                   {"error_count", measured.errors.count}};
   if (result.recorded_frame_count) summary["recorded_frame_count"] = *result.recorded_frame_count;
   if (result.top_directory.empty()) return summary;
+  if (options.workload == "task") summary["stale_task_count"] = measured.stale_task_count;
   summary["unissued_count"] = measured.unissued_count;
   summary["longest_stall_ms"] = convert_to_milliseconds(measured.longest_stall);
   summary["worst_10s_p999_ms"] = convert_to_milliseconds(
@@ -92,6 +93,17 @@ Json describe_summary(const Options& options, const RunResult& result) {
     if (count > 0)
       summary[name + "_per_operation"] = round_figure(static_cast<double>(amount) / count);
   }
+  if (measured.system_call_count > 0 && count > 0) {
+    const auto call_count = static_cast<double>(measured.system_call_count);
+    summary["calls_per_operation"] = round_figure(call_count / count);
+    if (const auto cpu = result.consumption.find("mount_cpu_us"); cpu != result.consumption.end())
+      summary["mount_cpu_us_per_call"] =
+          round_figure(static_cast<double>(cpu->second) / call_count);
+  }
+  for (const auto& [name, amount] : result.request_counts) {
+    if (count > 0)
+      summary["requests_per_operation"][name] = round_figure(static_cast<double>(amount) / count);
+  }
   return summary;
 }
 
@@ -102,6 +114,8 @@ Json describe_configuration(const Options& options, const ClientLayout& layout,
           {"sessions", options.session_count},
           {"total_sessions", result.total_session_count},
           {"sessions_per_connection", layout.sessions_per_connection},
+          {"sessions_per_mount", options.sessions_per_mount},
+          {"is_headline", layout.is_headline},
           {"event_loops", layout.loop_count},
           {"duration_seconds", std::chrono::duration<double>(options.duration).count()},
           {"warm_up_seconds", std::chrono::duration<double>(options.warm_up).count()},

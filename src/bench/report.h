@@ -11,6 +11,8 @@ struct ClientLayout {
   std::string protocol;
   size_t loop_count = 0;
   size_t sessions_per_connection = 0;
+  // Each worker is an ordinary user with its own mount of an export, and opens frames with O_TRUNC.
+  bool is_headline = false;
 };
 
 // Returns one line of JSON, without a newline.

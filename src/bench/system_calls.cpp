@@ -3,22 +3,17 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <climits>
 
 namespace reelfs::bench {
 namespace {
 
-constexpr mode_t kFileMode = 0644;
-constexpr mode_t kDirectoryMode = 0755;
+constexpr mode_t kFileMode = 0666;
+constexpr mode_t kDirectoryMode = 0777;
 constexpr int kCreateFlags = O_CREAT | O_EXCL;
 constexpr size_t kReadCallSize = size_t{128} << 10;
 constexpr size_t kEntriesPerPage = 4096;
-
-Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
-  FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, kFileMode));
-  if (!file.is_open()) return make_system_error("open", path);
-  return file;
-}
 
 // Sends no request to the daemon, which a program that does not need the number would not either.
 Result<InodeId> get_open_inode(const FileDescriptor& file, const std::string& path) {
@@ -29,20 +24,56 @@ Result<InodeId> get_open_inode(const FileDescriptor& file, const std::string& pa
   return InodeId(status.stx_ino);
 }
 
+FileInfo convert_file_status(const struct stat& status) {
+  FileInfo info{InodeId(status.st_ino), FileType::kRegular, static_cast<uint64_t>(status.st_size)};
+  if (S_ISDIR(status.st_mode)) info.type = FileType::kDirectory;
+  if (S_ISLNK(status.st_mode)) info.type = FileType::kSymlink;
+  return info;
+}
+
+}  // namespace
+
+Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
+  FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, kFileMode));
+  if (!file.is_open()) return make_system_error("open", path);
+  return file;
+}
+
+Result<FileInfo> stat_descriptor(const FileDescriptor& file, const std::string& path) {
+  struct stat status{};
+  if (fstat(file.get_value(), &status) != 0) return make_system_error("stat", path);
+  return convert_file_status(status);
+}
+
+Result<std::string> read_descriptor(const FileDescriptor& file, const std::string& path,
+                                    uint64_t offset, size_t length) {
+  std::string data(length, '\0');
+  const ssize_t byte_count =
+      pread(file.get_value(), data.data(), data.size(), static_cast<off_t>(offset));
+  if (byte_count < 0) return make_system_error("read", path);
+  data.resize(byte_count);
+  return data;
+}
+
+Status write_descriptor(const FileDescriptor& file, const std::string& path,
+                        std::string_view data) {
+  while (!data.empty()) {
+    const ssize_t byte_count = write(file.get_value(), data.data(), data.size());
+    if (byte_count < 0) return make_system_error("write", path);
+    data.remove_prefix(byte_count);
+  }
+  return {};
+}
+
 Status close_descriptor(FileDescriptor file, const std::string& path) {
   if (close(file.release_value()) != 0) return make_system_error("close", path);
   return {};
 }
 
-}  // namespace
-
 Result<FileInfo> stat_path(const std::string& path) {
   struct stat status{};
   if (lstat(path.c_str(), &status) != 0) return make_system_error("stat", path);
-  FileInfo info{InodeId(status.st_ino), FileType::kRegular, static_cast<uint64_t>(status.st_size)};
-  if (S_ISDIR(status.st_mode)) info.type = FileType::kDirectory;
-  if (S_ISLNK(status.st_mode)) info.type = FileType::kSymlink;
-  return info;
+  return convert_file_status(status);
 }
 
 Result<InodeId> create_path(const std::string& path, FileType type,
@@ -61,15 +92,15 @@ Result<InodeId> create_path(const std::string& path, FileType type,
 }
 
 Result<WrittenPath> write_path(const std::string& path, const ContentPattern& pattern,
-                               FileContent content) {
-  ASSIGN_OR_RETURN(FileDescriptor file, open_descriptor(path, O_WRONLY | kCreateFlags));
+                               FileContent content, CreateMode mode) {
+  const int flags = mode == CreateMode::kExclusive ? kCreateFlags : O_CREAT | O_TRUNC;
+  ASSIGN_OR_RETURN(FileDescriptor file, open_descriptor(path, O_WRONLY | flags));
   const auto creation_time = std::chrono::steady_clock::now();
   ASSIGN_OR_RETURN(const InodeId inode, get_open_inode(file, path));
   for (uint64_t offset = 0; offset < content.size;) {
     const Bytes block = pattern.get_block(content, offset);
-    const ssize_t byte_count = write(file.get_value(), block.data(), block.size());
-    if (byte_count < 0) return make_system_error("write", path);
-    offset += byte_count;
+    RETURN_IF_ERROR(write_descriptor(file, path, block.get_view()));
+    offset += block.size();
   }
   RETURN_IF_ERROR(close_descriptor(std::move(file), path));
   return WrittenPath{inode, std::chrono::steady_clock::now() - creation_time};
@@ -85,6 +116,21 @@ Result<std::string> read_link_target(const std::string& path) {
 Status rename_path(const std::string& source, const std::string& destination) {
   if (rename(source.c_str(), destination.c_str()) != 0) return make_system_error("rename", source);
   return {};
+}
+
+Status unlink_path(const std::string& path) {
+  if (unlink(path.c_str()) != 0) return make_system_error("unlink", path);
+  return {};
+}
+
+Result<std::vector<std::string>> list_sorted_names(const std::string& path) {
+  std::vector<std::string> names;
+  for (ListingReader reader; !reader.is_finished();) {
+    ASSIGN_OR_RETURN(ListingReader::Page page, reader.read_next_page(path));
+    for (auto& [name, inode] : page) names.push_back(std::move(name));
+  }
+  std::ranges::sort(names);
+  return names;
 }
 
 Result<std::string> BlockReader::read_next_block(const std::string& path) {
@@ -146,8 +192,7 @@ Status UnlinkedFile::create_and_unlink(const std::string& path) {
     if (descriptors_[index].is_open()) continue;
     ASSIGN_OR_RETURN(descriptors_[index], open_descriptor(path, kFlags[index]));
   }
-  if (unlink(path.c_str()) != 0) return make_system_error("unlink", path);
-  return {};
+  return unlink_path(path);
 }
 
 Result<uint64_t> UnlinkedFile::append_data(const Bytes& data) {
@@ -159,10 +204,8 @@ Result<uint64_t> UnlinkedFile::append_data(const Bytes& data) {
 }
 
 Result<Bytes> UnlinkedFile::read_prefix(size_t length) {
-  std::string data(length, '\0');
-  const ssize_t byte_count = pread(descriptors_.back().get_value(), data.data(), length, 0);
-  if (byte_count < 0) return make_system_error("read", "an unlinked file");
-  data.resize(byte_count);
+  ASSIGN_OR_RETURN(std::string data,
+                   read_descriptor(descriptors_.back(), "an unlinked file", 0, length));
   return Bytes(std::move(data));
 }
 

@@ -19,15 +19,29 @@ struct WrittenPath {
   Duration write_duration{};
 };
 
+// The flag beside O_CREAT.
+enum class CreateMode : uint8_t { kExclusive, kTruncate };
+
+Result<FileDescriptor> open_descriptor(const std::string& path, int flags);
+// These use `path` only in errors.
+Result<FileInfo> stat_descriptor(const FileDescriptor& file, const std::string& path);
+Result<std::string> read_descriptor(const FileDescriptor& file, const std::string& path,
+                                    uint64_t offset, size_t length);
+Status write_descriptor(const FileDescriptor& file, const std::string& path, std::string_view data);
+Status close_descriptor(FileDescriptor file, const std::string& path);
+
 // Does not follow a symbolic link.
 Result<FileInfo> stat_path(const std::string& path);
-// Both fail if `path` exists.
+// Fails if `path` exists.
 Result<InodeId> create_path(const std::string& path, FileType type,
                             const std::string& symlink_target);
 Result<WrittenPath> write_path(const std::string& path, const ContentPattern& pattern,
-                               FileContent content);
+                               FileContent content, CreateMode mode);
 Result<std::string> read_link_target(const std::string& path);
 Status rename_path(const std::string& source, const std::string& destination);
+Status unlink_path(const std::string& path);
+// Omits "." and "..".
+Result<std::vector<std::string>> list_sorted_names(const std::string& path);
 
 // Opens a file in the first read, and closes it in the last.
 class BlockReader {

@@ -4,11 +4,14 @@
 
 #include <cmath>
 
+#include "bench/task/task_agents.h"
+
 namespace reelfs::bench {
 namespace {
 
-constexpr std::array kPathWorkloadNames = {"farm",        "render",   "storm",  "hot-create",
-                                           "hot-publish", "hot-read", "stream", "playback"};
+constexpr std::array kPathWorkloadNames = {"farm",       "render",      "storm",
+                                           "hot-create", "hot-publish", "hot-read",
+                                           "stream",     "playback",    "task"};
 constexpr uint64_t kPlaybackFrameSize = 50'000'000;
 constexpr uint64_t kMaximumPlaybackFrameCount = 10'000;
 constexpr size_t kLargeTextureCount = 4;
@@ -124,6 +127,25 @@ void define_render(Workload& workload, const Options& options) {
   add_side_moves(workload, options);
 }
 
+void define_task(Workload& workload, const Options& options) {
+  const auto tree = std::make_shared<StudioTree>();
+  const PublishOptions publishing =
+      configure_publishing(workload, options, kRenderFrameSize, options.session_count);
+  add_main_load(workload, options, [tree, publishing](const AgentContext& context) {
+    return make_task_agent(context, tree, publishing);
+  });
+  const auto add_side_load = [&](Metric metric, double rate, auto* make_agent) {
+    workload.loads.push_back(
+        {.metric = metric,
+         .session_count = 1,
+         .rate = rate,
+         .make_agent = [=](const AgentContext& context) { return make_agent(context, tree); },
+         .runs_operations = rate > 0});
+  };
+  add_side_load(Metric::kRelease, options.release_rate, make_release_agent);
+  add_side_load(Metric::kMove, options.move_rate, make_shot_agent);
+}
+
 void define_peak(Workload& workload, const Options& options) {
   workload.shape = {.tool_directory_count = kToolDirectoryCount};
   add_main_load(workload, options, make_peak_agent);
@@ -177,9 +199,7 @@ Status define_verify(Workload& workload, const Options& options) {
   return {};
 }
 
-}  // namespace
-
-Result<std::unique_ptr<Workload>> make_workload(const Options& options) {
+Status validate_options(const Options& options) {
   if (options.session_count == 0) {
     return make_error(ErrorCode::kInvalidArgument, "session_count must be at least 1");
   }
@@ -188,6 +208,34 @@ Result<std::unique_ptr<Workload>> make_workload(const Options& options) {
                       "workload {} does not run on mounts; these do: {}", options.workload,
                       fmt::join(kPathWorkloadNames, ", "));
   }
+  // A task compares its answers with the releases and moves of its own process.
+  if (options.workload == "task" &&
+      (!options.uses_full_paths || options.process_count > 1 || !options.manifest_path.empty())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "workload task needs --protocol mount, one process and no --manifest");
+  }
+  if (options.workload != "task" && (options.release_rate > 0 || options.allows_stale_tasks)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--release-rate and --allow-stale need the workload task, not {}",
+                      options.workload);
+  }
+  if (options.workload != "farm" && options.frame_interval) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--frame-interval needs the workload farm; use --idle-time for {}",
+                      options.workload);
+  }
+  if (options.inline_percent + options.extent_percent > 100) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--inline-percent {} and --extent-percent {} add up to more than 100",
+                      options.inline_percent, options.extent_percent);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Workload>> make_workload(const Options& options) {
+  RETURN_IF_ERROR(validate_options(options));
   auto workload = std::make_unique<Workload>();
   if (options.workload == "verify") {
     RETURN_IF_ERROR(define_verify(*workload, options));
@@ -198,6 +246,8 @@ Result<std::unique_ptr<Workload>> make_workload(const Options& options) {
   }
   if (options.workload == "farm") {
     define_farm(*workload, options);
+  } else if (options.workload == "task") {
+    define_task(*workload, options);
   } else if (options.workload == "render") {
     define_render(*workload, options);
   } else if (options.workload == "peak") {

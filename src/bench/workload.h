@@ -10,8 +10,8 @@
 namespace reelfs::bench {
 
 inline constexpr std::array kWorkloadNames = {
-    "farm",   "render", "peak",        "hot-create", "hot-publish", "hot-read", "move",
-    "verify", "fill",   "random-stat", "storm",      "recall",      "stream",   "playback"};
+    "farm", "render",      "peak",  "hot-create", "hot-publish", "hot-read", "move", "verify",
+    "fill", "random-stat", "storm", "recall",     "stream",      "playback", "task"};
 
 // A number of sessions with the same behavior.
 struct Load {
@@ -24,6 +24,8 @@ struct Load {
   std::function<std::unique_ptr<Agent>(const AgentContext&)> make_agent;
   // Each session has its own arrivals, so no other session takes over while it waits.
   bool has_independent_sessions = false;
+  // Otherwise its agents only prepare and verify the run.
+  bool runs_operations = true;
 };
 
 // The definition of a run, and the state that its agents share.

@@ -1,6 +1,7 @@
 #include <array>
 
 #include "bench/agents.h"
+#include "bench/expiry_queue.h"
 #include "runtime/event_loop.h"
 
 namespace reelfs::bench {
@@ -15,8 +16,17 @@ class CreateAgent final : public Agent {
                           fmt::format("tile.{}.{}", context_.index, next_number_++)};
     const std::optional<InodeId> inode =
         co_await context_.session.create_entry(entry, FileType::kRegular);
-    if (inode) created_.add_entry(entry.name, *inode);
-    co_return inode.has_value();
+    if (!inode) co_return false;
+    created_.add_entry(entry.name, *inode);
+    expiring_files_.add_key({*inode, entry.name});
+    co_return true;
+  }
+
+  Task<> delete_expired_files() override {
+    for (const auto& [inode, name] : expiring_files_.take_expired_keys()) {
+      const EntryName entry{context_.dataset.hot_directory->info.inode, name};
+      if (co_await context_.session.remove_file(entry)) created_.remove_entry(name, inode);
+    }
   }
 
   void add_expected_entries(ExpectedListings& listings) const override {
@@ -27,6 +37,7 @@ class CreateAgent final : public Agent {
   AgentContext context_;
   uint64_t next_number_ = 0;
   ListingDigest created_;
+  ExpiryQueue<std::pair<InodeId, std::string>> expiring_files_{context_.options.retention};
 };
 
 class PublishAgent final : public Agent {
@@ -51,6 +62,7 @@ class PublishAgent final : public Agent {
     }
     published.inode = file->inode;
     ++frame.version;
+    expiring_frames_.add_key(&published - frames_.data());
     if (options_.is_side_stream) co_return append_to_manifest(frame);
     session.get_recorder().record_publish({.directory = frame.entry.directory,
                                            .inode = file->inode,
@@ -61,6 +73,13 @@ class PublishAgent final : public Agent {
                                            .rename_duration = get_loop().get_time() - close_time},
                                           due_time);
     co_return append_to_manifest(frame);
+  }
+
+  Task<> delete_expired_files() override {
+    for (const size_t index : expiring_frames_.take_expired_keys()) {
+      if (co_await context_.session.remove_file(frames_[index].frame.entry))
+        frames_[index].inode.reset();
+    }
   }
 
   Task<> run_untimed_work() override {
@@ -109,6 +128,7 @@ class PublishAgent final : public Agent {
   PublishOptions options_;
   uint64_t publish_count_ = 0;
   std::vector<PublishedFrame> frames_;
+  ExpiryQueue<size_t> expiring_frames_{context_.options.retention};
 };
 
 class VerifyAgent final : public Agent {

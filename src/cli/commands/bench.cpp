@@ -1,181 +1,78 @@
-#include <fstream>
-#include <thread>
-
-#include "bench/file_process_group.h"
-#include "bench/meters.h"
-#include "bench/mount_protocol.h"
-#include "bench/native_protocol.h"
-#include "bench/nfs_protocol.h"
-#include "bench/report.h"
 #include "bench/workload.h"
+#include "cli/benchmark/run_bench.h"
 #include "cli/commands/commands.h"
-#include "cli/config/client_config.h"
-#include "cli/local_cluster/node_records.h"
-#include "runtime/real/network/tcp_record_network.h"
-#include "runtime/real/network/tcp_socket.h"
-#include "runtime/real/run_on_loop.h"
 
 namespace reelfs::cli {
 namespace {
 
-// The workloads that run on mounts by default.
-constexpr std::array kMountWorkloadNames = {"farm", "stream", "playback"};
-// By default the load generator has one event loop for this many cores, and for this many sessions.
-constexpr size_t kCoresPerBenchLoop = 4;
-constexpr size_t kSessionsPerBenchLoop = 16;
-
-struct BenchArguments {
-  std::string config_path;
-  bench::Options options;
-  // Empty selects the workload's default.
-  std::string protocol;
-  std::string mount_executable;
-  std::vector<std::string> mount_arguments;
-  std::vector<std::string> echo_addresses;
-  std::vector<std::string> nfs_addresses;
-  // Empty selects the workload's default.
-  std::string nfs_options;
-  double duration_seconds = 10;
-  double warm_up_seconds = 0;
-  double surge_seconds = 0;
-  // 0 selects the default.
-  size_t loop_count = 0;
-  size_t sessions_per_connection = 0;
-  std::string server_address;
-  bool disables_cache = false;
-  bool prints_json = false;
-};
-
-size_t choose_loop_count(const BenchArguments& arguments) {
-  if (arguments.loop_count > 0) return arguments.loop_count;
-  return std::max<size_t>(1, std::min(std::thread::hardware_concurrency() / kCoresPerBenchLoop,
-                                      arguments.options.session_count / kSessionsPerBenchLoop));
-}
-
-// The default is the nodes of the local cluster that the config file belongs to.
-Result<std::vector<std::string>> list_nfs_addresses(const BenchArguments& arguments) {
-  std::vector<std::string> addresses = arguments.nfs_addresses;
-  if (addresses.empty()) {
-    const auto nodes =
-        load_node_records(std::filesystem::absolute(arguments.config_path).parent_path());
-    if (!nodes) {
-      return make_error(ErrorCode::kInvalidArgument, "--protocol nfs needs --nfs-address: {}",
-                        describe_error(nodes.error()));
-    }
-    for (const NodeRecord& node : *nodes) addresses.push_back(node.nfs_address);
-  }
-  for (const std::string& address : addresses) RETURN_IF_ERROR(resolve_numeric_address(address));
-  return addresses;
-}
-
-Result<std::optional<nfs_client::CacheOptions>> parse_nfs_options(const BenchArguments& arguments) {
-  const std::string& text = arguments.nfs_options;
-  const std::string& workload = arguments.options.workload;
-  if (text == "handles" || (text.empty() && workload != "farm" && workload != "render"))
-    return std::nullopt;
-  return nfs_client::parse_mount_options(text.empty() ? "lookupcache=none" : text);
-}
-
-std::vector<std::string> make_mount_command(const BenchArguments& arguments) {
-  std::vector<std::string> command = {arguments.mount_executable, "mount", "--foreground",
-                                      "--config", arguments.config_path};
-  if (command.front().empty()) command.front() = std::filesystem::read_symlink("/proc/self/exe");
-  if (!arguments.server_address.empty()) command.push_back("--server=" + arguments.server_address);
-  command.insert(command.end(), arguments.mount_arguments.begin(), arguments.mount_arguments.end());
-  return command;
-}
-
-void use_mounts(bench::MountContext& mounts, bench::Environment& environment) {
-  environment.make_connector = bench::make_mount_connector_factory(mounts);
-  environment.adopt_dataset = [&mounts](const bench::Dataset& dataset) {
-    mounts.paths.add_dataset(dataset);
+// `target` is a Duration, or an optional one.
+CLI::Option* add_seconds_option(CLI::App& command, const std::string& name, auto& target,
+                                const std::string& description) {
+  const auto assign = [&target](double seconds) {
+    target = std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
   };
-  environment.meters["mount_cpu_us"] = bench::make_cpu_meter([&mounts] {
-    const std::scoped_lock lock(mounts.daemon_mutex);
-    return mounts.daemon_ids;
-  });
+  return command.add_option_function<double>(name, assign, description)
+      ->check(CLI::Range(0.0, 1e6));
 }
 
-Result<bench::RunResult> run_on_cluster(const BenchArguments& arguments, size_t loop_count) {
-  ASSIGN_OR_RETURN(ClientConfig config, load_client_config(arguments.config_path));
-  ASSIGN_OR_RETURN(const auto process, create_client_process(config));
-  config.client.name = "bench " + arguments.options.workload;
-  config.client.preferred_address = arguments.server_address;
-  if (arguments.disables_cache || arguments.options.workload == "peak" ||
-      arguments.options.workload == "fill" || arguments.options.workload == "random-stat")
-    config.client.metadata_cache_bytes = 0;
-  const size_t sessions_per_client =
-      arguments.sessions_per_connection > 0 ? arguments.sessions_per_connection : SIZE_MAX;
-  for (const std::string& address : arguments.echo_addresses)
-    RETURN_IF_ERROR(resolve_numeric_address(address));
-  TcpRecordNetwork record_network;
-  bench::MountContext mounts{*process, make_mount_command(arguments)};
-  bench::Environment environment{
-      .make_connector = bench::make_native_connector_factory(process->get_network(), config.client,
-                                                             sessions_per_client),
-      .meters = {{"client_cpu_us", bench::make_cpu_meter([] { return std::vector{getpid()}; })},
-                 {"packets", bench::count_sent_packets}},
-      .echo_addresses = arguments.echo_addresses,
-      .echo_network = &record_network};
-  if (arguments.options.process_index == 0) {
-    environment.meters["server_cpu_us"] = bench::make_cluster_cpu_meter(
-        std::filesystem::path(arguments.config_path).replace_filename("cluster.json"));
-  }
-  if (arguments.protocol == "mount") use_mounts(mounts, environment);
-  if (arguments.protocol == "nfs") {
-    ASSIGN_OR_RETURN(std::vector<std::string> addresses, list_nfs_addresses(arguments));
-    ASSIGN_OR_RETURN(const auto cache_options, parse_nfs_options(arguments));
-    environment.make_connector =
-        bench::make_nfs_connector_factory(record_network, std::move(addresses), cache_options);
-  }
-  environment.make_process_group = [&] {
-    return bench::make_file_process_group(process->get_network(), config.client, arguments.options);
-  };
-  for (size_t index = 0; index < loop_count; ++index) {
-    environment.loops.push_back(&process->create_loop(fmt::format("bench-{}", index)));
-  }
-  Result<bench::RunResult> result = run_task_on_loop(
-      process->create_loop("bench-control"), bench::run_benchmark(arguments.options, environment));
-  process->stop_threads();
-  return result;
+void add_worker_options(CLI::App& command, bench::Options& options) {
+  add_seconds_option(command, "--idle-time", options.idle_time,
+                     "Seconds for which a session waits after each operation")
+      ->excludes("--rate");
+  add_seconds_option(command, "--frame-interval", options.frame_interval,
+                     "Seconds between the frames of a worker of farm; by default 9.5 on average");
+  add_seconds_option(command, "--delete-after", options.retention,
+                     "Seconds after which a session deletes each file that it has written")
+      ->excludes("--manifest");
+  command
+      .add_option("--release-rate", options.release_rate, "Package releases per second beside task")
+      ->check(CLI::Range(0.0, 1e4));
+  command.add_flag("--allow-stale", options.allows_stale_tasks,
+                   "Only count the tasks that miss a release or a move");
 }
 
-Status write_publish_trace(const std::string& path, const bench::Measurements& measurements) {
-  if (path.empty()) return {};
-  std::ofstream stream(path);
-  stream << bench::format_publish_trace(measurements) << std::flush;
-  if (!stream) return make_error(ErrorCode::kIoError, "cannot write --publish-trace {}", path);
-  return {};
-}
-
-Status run_bench(BenchArguments arguments) {
-  if (arguments.protocol.empty())
-    arguments.protocol = std::ranges::count(kMountWorkloadNames, arguments.options.workload) > 0
-                             ? "mount"
-                             : "native";
-  arguments.options.uses_full_paths = arguments.protocol == "mount";
-  arguments.options.duration =
-      std::chrono::round<Duration>(std::chrono::duration<double>(arguments.duration_seconds));
-  arguments.options.warm_up =
-      std::chrono::round<Duration>(std::chrono::duration<double>(arguments.warm_up_seconds));
-  arguments.options.surge_duration =
-      std::chrono::round<Duration>(std::chrono::duration<double>(arguments.surge_seconds));
-  const size_t own_loop_count = choose_loop_count(arguments);
-  ASSIGN_OR_RETURN(const bench::RunResult result, run_on_cluster(arguments, own_loop_count));
-  const size_t loop_count = own_loop_count * arguments.options.process_count;
-  const size_t sessions_per_loop = (result.total_session_count + loop_count - 1) / loop_count;
-  const size_t requested = arguments.protocol != "native" ? 1 : arguments.sessions_per_connection;
-  const bench::ClientLayout layout{
-      arguments.protocol, loop_count,
-      requested > 0 ? std::min(requested, sessions_per_loop) : sessions_per_loop};
-  if (arguments.prints_json) {
-    fmt::print("{}\n", bench::format_json_report(arguments.options, layout, result));
-  } else {
-    fmt::print("{}", bench::format_text_report(arguments.options, layout, result));
-  }
-  RETURN_IF_ERROR(write_publish_trace(arguments.options.publish_trace_path, result.measurements));
-  if (result.measurements.violations.count + result.measurements.errors.count == 0) return {};
-  return make_reported_error();
+void add_bench_mount_options(CLI::App& command, BenchArguments& arguments) {
+  command.add_flag_callback(
+      "--headline",
+      [&arguments] {
+        arguments.uses_export = arguments.uses_ordinary_users = arguments.truncates_files = true;
+      },
+      "Use mounts as a studio does: --export, --ordinary-users and --truncate");
+  command.add_flag("--export", arguments.uses_export,
+                   "Add the export /bench-export to a local cluster, and mount it");
+  command.add_flag("--ordinary-users", arguments.uses_ordinary_users,
+                   "Give each mount a user without privileges, and directories mode 0770");
+  command.add_flag(
+      "--truncate", arguments.truncates_files,
+      "Open frames with O_CREAT|O_TRUNC instead of O_CREAT|O_EXCL, as task always does");
+  command
+      .add_option("--sessions-per-mount", arguments.options.sessions_per_mount,
+                  "Sessions that run at once on one mount")
+      ->check(CLI::Range(1, 1'000'000));
+  command
+      .add_option("--mount-config", arguments.mount_config_path,
+                  "The client.toml of the mounts, instead of --config or that of --export")
+      ->check(CLI::ExistingFile);
+  CLI::Option* mounts =
+      command
+          .add_option(
+              "--mounts", arguments.existing_mounts,
+              "Use these existing mounts of one directory of any file system, without --config")
+          ->delimiter(',')
+          ->check(CLI::ExistingDirectory)
+          ->excludes("--headline", "--export", "--mount-config");
+  command
+      .add_option("--mount-pids", arguments.mount_process_ids,
+                  "The daemons of --mounts, for their CPU time")
+      ->delimiter(',')
+      ->check(CLI::PositiveNumber)
+      ->needs(mounts);
+  command
+      .add_option("--server-pids", arguments.server_process_ids,
+                  "The servers of --mounts, for their CPU time")
+      ->delimiter(',')
+      ->check(CLI::PositiveNumber)
+      ->needs(mounts);
 }
 
 void add_load_options(CLI::App& command, bench::Options& options) {
@@ -200,6 +97,14 @@ void add_load_options(CLI::App& command, bench::Options& options) {
       ->check(CLI::Range(16, 100'000));
   command.add_option("--file-count", options.file_count, "Files of fill and random-stat")
       ->check(CLI::PositiveNumber);
+  command
+      .add_option("--inline-percent", options.inline_percent,
+                  "Files of fill with 2KiB of inline data")
+      ->check(CLI::Range(0, 100));
+  command
+      .add_option("--extent-percent", options.extent_percent,
+                  "Files of fill with an extent of 80KiB")
+      ->check(CLI::Range(0, 100));
   command
       .add_option_function<uint64_t>(
           "--texture-size", [&options](uint64_t size) { options.texture_size = size; },
@@ -226,7 +131,9 @@ void add_load_options(CLI::App& command, bench::Options& options) {
   command.add_flag("--walk-paths", options.walks_paths,
                    "Resolve the path from the root before each read of hot-read");
   command
-      .add_option("--move-rate", options.move_rate, "Moves per second beside farm, render and peak")
+      .add_option(
+          "--move-rate", options.move_rate,
+          "Moves per second beside farm, render, peak and task; by default none beside task")
       ->check(is_rate);
   command.add_option("--publish-rate", options.publish_rate, "Publishes per second beside peak")
       ->check(CLI::Range(0.0, 1e6));
@@ -255,6 +162,7 @@ void add_bench_command(CLI::App& app) {
       ->required()
       ->check(CLI::IsMember(bench::kWorkloadNames));
   add_config_option(command, arguments->config_path, "A client.toml whose root is not squashed");
+  command.get_option("--config")->required(false);
   command.add_option("--duration", arguments->duration_seconds, "Seconds of measured load")
       ->check(CLI::Range(0.001, 1e6));
   command.add_option("--warm-up", arguments->warm_up_seconds, "Seconds of load before that")
@@ -304,14 +212,22 @@ void add_bench_command(CLI::App& app) {
                   "The most sessions that share a connection; 0 is all sessions of an event loop")
       ->check(CLI::Range(0, 1'000'000));
   add_group_options(command, arguments->options);
+  add_worker_options(command, arguments->options);
+  add_bench_mount_options(command, *arguments);
   command
       .add_option("--server", arguments->server_address,
                   "Send every request through this node whenever it works")
       ->check(create_address_validator());
   command.add_flag("--no-cache", arguments->disables_cache,
                    "Send every read to the cluster, as peak and random-stat always do");
+  command.add_flag("--count-requests", arguments->counts_requests,
+                   "Report the requests that a local cluster receives per operation, by method");
   command.add_flag("--json", arguments->prints_json, "Print one line of JSON");
-  set_command_action(command, [arguments] { return run_bench(*arguments); });
+  set_command_action(command, [arguments, &command] {
+    if (arguments->options.workload == "task" && command.count("--move-rate") == 0)
+      arguments->options.move_rate = 0;
+    return run_bench(*arguments);
+  });
 }
 
 }  // namespace reelfs::cli

@@ -26,6 +26,62 @@ TEST_F(MountBenchTest, TwoProcessesRunTheFarmAndLeaveNoMount) {
     rmdir mounts)"));
 }
 
+TEST_F(MountBenchTest, HeadlineTasksShareMountsAndSeeEveryReleaseAndMove) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(mount_through_node(0, "a"));
+  EXPECT_TRUE(run_script(R"(
+    reelfs bench task --config cluster/client.toml --headline --sessions 4 --sessions-per-mount 2 \
+      --duration 2 --release-rate 5 --move-rate 50 --json >report
+    jq --exit-status '.is_headline and .stale_task_count == 0 and
+      .phases.first_task.operation_count == 4 and
+      .phases.publish.operation_count == 4 * .operation_count and
+      .phases.release.operation_count > 0 and .phases.move.operation_count > 0' report
+    find a/bench-export/* -type d -printf '%m %G\n' | sort -u | diff - <(echo 2770 50000)
+    find a/bench-export -name '*.exr' -printf '%U\n' | sort -u | diff - <(seq 50001 50002))"));
+}
+
+TEST_F(MountBenchTest, StaleTaskOnALocalDirectoryFailsTheRunUnlessAllowed) {
+  // Version 0 is complete when the shots exist.
+  const auto make_script = [](const std::string& option) {
+    return R"(directory=$(mktemp -d -p .)
+      reelfs bench task --mounts "$directory" --sessions 1 --duration 5 --idle-time 0.1 --json )" +
+           option + R"( >report &
+      until [[ $(find "$directory" -name shot0) ]]; do sleep 0.05; done
+      rm "$directory"/*/software/packages/linux/package3/1.0.released
+      exit_code=0
+      wait $! || exit_code=$?
+      jq -c "[$exit_code, .stale_task_count > 0, .violation_count > 0]" report)";
+  };
+  EXPECT_TRUE(run_script(make_script(""), "[1,true,true]"));
+  EXPECT_TRUE(run_script(make_script("--allow-stale"), "[0,true,false]"));
+}
+
+TEST_F(MountBenchTest, OrdinaryUsersOfTheFarmDeleteTheirFiles) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(mount_through_node(0, "a"));
+  EXPECT_TRUE(run_script(R"(
+    reelfs bench farm --config cluster/client.toml --ordinary-users --sessions 2 --duration 2 \
+      --move-rate 1 --directory-count 16 --frame-interval 0.1 --delete-after 0 --json >report
+    jq --exit-status '.phases | .delete.operation_count > 0 and
+      .delete.operation_count == .create.operation_count + .publish.operation_count' report
+    find a -name 'tile.*' -o -name '*.exr' | diff - /dev/null)"));
+}
+
+TEST_F(MountBenchTest, CountsTheRequestsOfOnePublish) {
+  ASSERT_TRUE(start_cluster(3));
+  EXPECT_TRUE(run_script(R"(
+    reelfs bench hot-publish --config cluster/client.toml --truncate --sessions 1 --duration 4 \
+      --idle-time 60 --count-requests --json >report
+    jq --exit-status '.requests_per_operation | .create == 1 and .rename == 1' report)"));
+}
+
+TEST_F(MountBenchTest, RefusesMoreMountsThanTheThreadLimitAllows) {
+  ASSERT_TRUE(start_cluster(1));
+  EXPECT_TRUE(expect_failure(
+      "ulimit -u 300; reelfs bench farm --config cluster/client.toml --sessions 20 --move-rate 0",
+      1, "20 sessions on 20 new mounts need 560 threads, but ulimit -u is 300"));
+}
+
 TEST_F(MountBenchTest, LargeFramesAreWrittenAndPlayedBack) {
   ASSERT_TRUE(start_cluster(3));
   EXPECT_TRUE(run_script(R"(

@@ -237,6 +237,56 @@ CO_TEST_F(BenchmarkTest, FillExtendsTheArchiveThatRandomStatRequires) {
   EXPECT_EQ(co_await count_violations("random-stat", Defect::kNone), 0);
 }
 
+CO_TEST_F(BenchmarkTest, FillWritesItsSharesOfInlineFilesAndExtents) {
+  options_.inline_percent = 20;
+  options_.extent_percent = 5;
+  for (const uint64_t file_count : {110, 300}) {
+    options_.file_count = file_count;
+    EXPECT_EQ(co_await count_violations("fill"), 0);
+  }
+  std::map<uint64_t, size_t> counts_by_size;
+  for (const auto& [directory, file] : state_.files) {
+    for (const auto& [name, inode] : file.entries) {
+      if (name.ends_with(".exr")) ++counts_by_size[state_.files.at(inode).size];
+    }
+  }
+  EXPECT_EQ(counts_by_size, (std::map<uint64_t, size_t>{{0, 225}, {2 << 10, 60}, {32 << 10, 15}}));
+  options_.file_count = 900;
+  EXPECT_GT(co_await count_violations("fill", Defect::kCorruptWrite), 0);
+}
+
+CO_TEST_F(BenchmarkTest, FilesAreDeletedAfterTheirRetention) {
+  options_.rate = 1000;
+  options_.duration = 2s;
+  options_.retention = 1s;
+  for (const char* workload : {"hot-create", "hot-publish"}) {
+    CO_ASSERT_OK_AND_ASSIGN(const RunResult result, co_await run_workload(workload));
+    EXPECT_EQ(result.measurements.violations.count + result.measurements.errors.count, 0);
+    EXPECT_NEAR(result.measurements.get_metric(Metric::kDelete).latency.get_count(), 1000, 150);
+  }
+  EXPECT_EQ(co_await count_violations("farm"), 0);
+  EXPECT_GT(co_await count_violations("farm", Defect::kLostRemoval), 0);
+}
+
+CO_TEST_F(BenchmarkTest, FarmWorkerPublishesOncePerFrameInterval) {
+  options_.rate = 90;
+  options_.move_rate = 0;
+  options_.duration = 6min;
+  options_.frame_interval = 2min;
+  CO_ASSERT_OK_AND_ASSIGN(const RunResult result, co_await run_workload("farm"));
+  EXPECT_EQ(result.measurements.get_metric(Metric::kPublish).latency.get_count(),
+            3 * options_.session_count);
+}
+
+CO_TEST_F(BenchmarkTest, IdleTimeSeparatesOperationsAndIsNotTimed) {
+  options_.duration = 150s;
+  options_.idle_time = 60s;
+  CO_ASSERT_OK_AND_ASSIGN(const RunResult result, co_await run_workload("hot-publish"));
+  const Histogram& latency = result.measurements.get_metric(Metric::kOperation).latency;
+  EXPECT_EQ(latency.get_count(), 3 * options_.session_count);
+  EXPECT_LT(latency.get_maximum(), 1s);
+}
+
 CO_TEST_F(BenchmarkTest, RejectsUnknownWorkload) {
   EXPECT_TRUE(has_error(co_await run_workload("unknown"), ErrorCode::kInvalidArgument));
 }

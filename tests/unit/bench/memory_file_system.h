@@ -18,6 +18,7 @@ enum class Defect : uint8_t {
   kRepeatedAppend,
   kLostLock,
   kLostHandle,
+  kLostRemoval,
 };
 
 struct MemoryFileSystem {
@@ -151,6 +152,14 @@ class MemorySession final : public ProtocolSession {
     co_return Status();
   }
 
+  Task<Status> remove_file(const EntryName& entry) override {
+    co_await wait_for_reply();
+    if (state_.should_fail(Defect::kLostRemoval) ||
+        state_.files[entry.directory].entries.erase(entry.name) == 1)
+      co_return Status();
+    co_return make_error(ErrorCode::kNotFound);
+  }
+
   Task<Status> list_directory(InodeId directory, EntryVisitor visitor) override {
     co_await wait_for_reply();
     for (const auto& [name, inode] : state_.files[directory].entries) visitor(name, inode);
@@ -185,7 +194,7 @@ class MemoryConnector final : public Connector {
  public:
   explicit MemoryConnector(MemoryFileSystem& state) : state_(state) {}
 
-  Task<Result<std::unique_ptr<ProtocolSession>>> open_session() override {
+  Task<Result<std::unique_ptr<ProtocolSession>>> open_session(size_t /*mount_index*/) override {
     co_return std::make_unique<MemorySession>(state_);
   }
 
