@@ -77,6 +77,7 @@ std::string_view get_damage_name(DamageKind kind) {
                                  "wrong_entry_type",
                                  "wrong_link_count",
                                  "wrong_parent",
+                                 "wrong_link_directory",
                                  "wrong_partition_ranges",
                                  "wrong_partition_counters",
                                  "wrong_partition_permissions",

@@ -19,6 +19,7 @@ enum class DamageKind : uint8_t {
   kWrongEntryType,
   kWrongLinkCount,
   kWrongParent,
+  kWrongLinkDirectory,
   kWrongPartitionRanges,
   kWrongPartitionCounters,
   kWrongPartitionPermissions,

@@ -6,6 +6,7 @@
 
 #include "controller/capacity/capacity.h"
 #include "controller/health/disk_states.h"
+#include "controller/link_backfill.h"
 #include "controller/placement/planner.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
@@ -169,6 +170,7 @@ Task<> Leader::run_planning() {
   tasks_.spawn_task(store_balanced_rates());
   tasks_.spawn_task(watch_latencies());
   tasks_.spawn_task(raise_feature_version());
+  tasks_.spawn_task(complete_link_directories());
   tasks_.spawn_task(revoke_outdated_nodes());
   tasks_.spawn_task(watch_for_recovered_map());
   tasks_.spawn_task(run_schedules());
@@ -354,6 +356,22 @@ Task<> Leader::raise_feature_version() {
       return Status();
     }));
   }
+}
+
+// A shard leader with a map of feature version 3 still changes links without recording them.
+Task<> Leader::complete_link_directories() {
+  while (get_map().feature_version < kFeatureVersion4) co_await map_changed_.wait();
+  if (get_map().has_link_directories) co_return;
+  const auto has_older_map = [this, version = get_map().version](const NodeRecord& node) {
+    return has_recent_report(node) && node.status->map_version < version;
+  };
+  while (!has_awaited_node_reports() || std::ranges::any_of(nodes_, has_older_map))
+    co_await sleep_for(options_.report_interval);
+  co_await backfill_link_directories(router_);
+  static_cast<void>(co_await change_map([](ClusterMap& map) {
+    map.has_link_directories = true;
+    return Status();
+  }));
 }
 
 bool Leader::has_awaited_node_reports() const {

@@ -106,6 +106,7 @@ class Leader {
   // Revokes the removed nodes that run again, with a release below the map's feature version.
   Task<> revoke_outdated_nodes();
   Task<> raise_feature_version();
+  Task<> complete_link_directories();
   [[nodiscard]] bool has_recent_report(const NodeRecord& node) const;
   [[nodiscard]] bool has_awaited_node_reports() const;
   [[nodiscard]] Observation observe_cluster() const;

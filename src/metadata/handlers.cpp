@@ -3,6 +3,7 @@
 #include "metadata/directory/directory_reader.h"
 #include "metadata/directory/entry_reads.h"
 #include "metadata/file/handlers.h"
+#include "metadata/links/handlers.h"
 #include "metadata/nfs/handlers.h"
 #include "metadata/operations/operations.h"
 #include "metadata/operations/peek_handlers.h"
@@ -96,6 +97,10 @@ void register_namespace_handlers(MetadataService& service) {
   service.register_handler(remove_expected_directory);
   service.register_handler(replace_expected_directory);
   service.register_handler(set_attributes);
+  service.register_handler(read_link_directory);
+  service.register_handler(read_links);
+  service.register_handler(find_unrecorded_links);
+  service.register_handler(backfill_links);
 }
 
 }  // namespace

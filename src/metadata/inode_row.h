@@ -65,10 +65,13 @@ struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   std::optional<CreatingOpen> creating_open;
   // Set by reclaim_blocks, after which load_inode fails.
   bool is_partly_reclaimed = false;
-  // Regular files only: the directory that has every link, or InodeId() if that is not known.
+  // Not for directories: the directory that has every link without a link row, or InodeId() if that
+  // is not known. Before feature version 4, only regular files have one.
   InodeId link_directory;
   // True if the inline row exists and is longer than inline_size.
   bool has_truncated_inline_row = false;
+  // See metadata/links/link_rows.h. From feature version 4.
+  uint32_t link_row_count = 0;
 };
 
 // Exceeds every change counter that a forced recovery until `term` has discarded.

@@ -28,6 +28,8 @@ enum class Table : uint8_t {
   kBrokerRegistration = 15,  // node, lane: RegistrationRow
   kRecoveryEpoch = 16,       // none: uint64_t
   kInodeLimit = 17,          // none: uint64_t
+  kLink = 18,                // inode, link id without its flag: the link's directory
+  kLinkBackfill = 19,        // none: BackfillCursor
   // Tables 32 to 63 belong to file content, locks and extended attributes; 64 to 95 to sessions.
   kInlineData = 32,          // inode: the bytes, not encoded
   kBlock = 33,               // inode, block index: ExtentList

@@ -1,4 +1,5 @@
 // The current file of a COMPOUND, and the protocol's errors for files and names.
+#include "metadata/links/messages.h"
 #include "nfs/compound.h"
 
 namespace reelfs::nfs {
@@ -57,7 +58,7 @@ Task<Result<InodeId>> Compound::find_covering_root(FileHandle handle) {
 Task<Result<std::optional<InodeId>>> Compound::find_link_root(FileHandle handle) {
   const auto read_directory = [&] {
     return call_shard(services_.router, get_home_shard(handle.inode),
-                      home::ReadLinkDirectoryRequest{handle.inode});
+                      metadata::ReadLinkDirectoryRequest{handle.inode});
   };
   CO_ASSIGN_OR_RETURN(InodeId directory, co_await read_directory());
   Result<InodeId> root;

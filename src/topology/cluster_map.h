@@ -127,6 +127,8 @@ struct ClusterMap {
   std::vector<FormerExport> former_exports;
   // The shards that had no surviving replica in the last forced recovery.
   std::vector<ShardId> lost_shards;
+  // True once every inode has the directories of its links. From feature version 4.
+  bool has_link_directories = false;
 
   // Returns nullptr for an unknown shard.
   [[nodiscard]] const ShardInfo* find_shard(ShardId shard) const {

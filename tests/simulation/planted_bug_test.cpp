@@ -58,6 +58,7 @@ std::vector<PlantedBug> list_planted_bugs() {
       {"lease.timed_from_reply", {"lease"}, {"degrade_network", "pause_client"}},
       {"lease.values_outlast_epoch", {"lease"}, {"restart_node"}},
       {"metadata.drop_request_record", {"append"}, {"block_client_links"}},
+      {"metadata.move_keeps_link_directory", {"namespace"}, {"shift_wall_clock"}},
       {"metadata.participant_aborts_on_timeout", {"move"}, {"isolate_node", "pause_node"}},
       {"metadata.reader_ignores_intent", {"hot_directory", "move"}, {"slow_disk"}},
       {"metadata.resolve_before_commit",

@@ -2,7 +2,18 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+
 namespace reelfs::admin::fsck {
+namespace {
+
+// The result is odd, so that no multiple below kMaximumLinkCount is 0.
+uint16_t hash_link_directory(InodeId inode, InodeId directory) {
+  const metadata::Key bytes(metadata::Table::kLink, inode.value, directory.value);
+  return static_cast<uint16_t>(compute_keyed_hash({}, bytes) | 1U);
+}
+
+}  // namespace
 
 void InodeIndex::add_inode(InodeId id, const metadata::InodeRow& row) {
   auto& [blocks, directories] = shards_[get_home_shard(id).value];
@@ -12,10 +23,15 @@ void InodeIndex::add_inode(InodeId id, const metadata::InodeRow& row) {
   }
   const bool has_overflow_counts = row.link_count != 1;
   if (has_overflow_counts) overflow_counts_[id].link_count = row.link_count;
-  blocks.back().inodes.push_back({static_cast<uint16_t>(id.value - blocks.back().first_id.value),
-                                  static_cast<uint16_t>(row.type),
-                                  static_cast<uint16_t>(has_overflow_counts), 0});
-  if (row.type == FileType::kDirectory && row.link_count > 0) {
+  const bool is_directory = row.type == FileType::kDirectory;
+  const uint32_t rowless_link_count = is_directory ? 0 : row.link_count - row.link_row_count;
+  blocks.back().inodes.push_back(
+      {static_cast<uint16_t>(id.value - blocks.back().first_id.value),
+       static_cast<uint16_t>(row.type),
+       static_cast<uint16_t>(rowless_link_count > 0 && row.link_directory == InodeId()),
+       static_cast<uint16_t>(has_overflow_counts), 0,
+       static_cast<uint16_t>(rowless_link_count * hash_link_directory(id, row.link_directory))});
+  if (is_directory && row.link_count > 0) {
     directories.push_back({id, row.parent, row.permissions});
   }
 }
@@ -34,6 +50,11 @@ std::optional<FileType> InodeIndex::count_entry(InodeId id) {
   return static_cast<FileType>(inode->type);
 }
 
+void InodeIndex::count_link_directory(InodeId id, InodeId directory) {
+  if (Inode* const inode = find_inode(id))
+    inode->directory_balance -= hash_link_directory(id, directory);
+}
+
 bool InodeIndex::is_above_known_inodes(InodeId id) const {
   if (get_home_shard(id).value >= shards_.size()) return true;
   const std::vector<Block>& blocks = shards_[get_home_shard(id).value].blocks;
@@ -41,14 +62,19 @@ bool InodeIndex::is_above_known_inodes(InodeId id) const {
          id.value > blocks.back().first_id.value + blocks.back().inodes.back().offset;
 }
 
-void InodeIndex::visit_inodes(ShardId shard,
-                              absl::FunctionRef<void(InodeId, FileType, Counts)> visitor) const {
+void InodeIndex::visit_inodes(
+    ShardId shard,
+    absl::FunctionRef<void(InodeId, FileType, Counts, LinkDirectoryState)> visitor) const {
   for (const Block& block : shards_[shard.value].blocks) {
     for (const Inode inode : block.inodes) {
       const InodeId id(block.first_id.value + inode.offset);
+      auto state =
+          inode.directory_balance == 0 ? LinkDirectoryState::kCorrect : LinkDirectoryState::kWrong;
+      if (inode.lacks_link_directory != 0) state = LinkDirectoryState::kUnknown;
       visitor(
           id, static_cast<FileType>(inode.type),
-          inode.has_overflow_counts != 0 ? overflow_counts_.at(id) : Counts{1, inode.entry_count});
+          inode.has_overflow_counts != 0 ? overflow_counts_.at(id) : Counts{1, inode.entry_count},
+          state);
     }
   }
 }

@@ -19,6 +19,9 @@ class InodeIndex {
     uint32_t entry_count = 0;
   };
 
+  // How InodeRow::link_directory compares with the entries that have no link row.
+  enum class LinkDirectoryState : uint8_t { kCorrect, kUnknown, kWrong };
+
   // Only directories that have not been removed.
   struct Directory {
     InodeId id;
@@ -36,10 +39,13 @@ class InodeIndex {
   void add_inode(InodeId id, const metadata::InodeRow& row);
   // Increments the entry count of inode `id`. Returns its type, or std::nullopt if it is unknown.
   std::optional<FileType> count_entry(InodeId id);
+  // Records that `directory` has an entry of inode `id` without a link row.
+  void count_link_directory(InodeId id, InodeId directory);
   bool contains_inode(InodeId id) { return find_inode(id) != nullptr; }
   [[nodiscard]] bool is_above_known_inodes(InodeId id) const;
-  void visit_inodes(ShardId shard,
-                    absl::FunctionRef<void(InodeId, FileType, Counts)> visitor) const;
+  void visit_inodes(
+      ShardId shard,
+      absl::FunctionRef<void(InodeId, FileType, Counts, LinkDirectoryState)> visitor) const;
 
   // Returns nullptr if there is no such directory.
   Directory* find_directory(InodeId id);
@@ -51,12 +57,15 @@ class InodeIndex {
   struct Inode {
     // From the first id of the block.
     uint16_t offset : kOffsetBits;
-    uint16_t type : 4;
+    uint16_t type : 3;
+    uint16_t lacks_link_directory : 1;
     // Unless its counts are in overflow_counts_, an inode has one link and at most one entry.
     uint16_t has_overflow_counts : 1;
     uint16_t entry_count : 1;
+    // A hash of link_directory for each link without a row, minus the same for those entries.
+    uint16_t directory_balance;
   };
-  static_assert(sizeof(Inode) == 2);
+  static_assert(sizeof(Inode) == 4);
 
   struct Block {
     InodeId first_id;

@@ -151,7 +151,8 @@ Task<Result<std::set<InodeId>>> confirm_suspects(Context& context, const RowHash
 bool concerns_links(const Suspect& suspect) {
   using enum DamageKind;
   constexpr std::array kKinds = {kDirectoryLoop,  kOrphanInode, kDanglingEntry,
-                                 kWrongLinkCount, kWrongParent, kMisplacedEntry};
+                                 kWrongLinkCount, kWrongParent, kWrongLinkDirectory,
+                                 kMisplacedEntry};
   return std::ranges::count(kKinds, suspect.finding.kind) > 0;
 }
 

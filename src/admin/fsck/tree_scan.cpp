@@ -51,6 +51,11 @@ class TreeScanner {
         shard_count, [this](ShardId shard) { return scan_partitions(shard); }));
     for (const auto& [shard, entry] : lowest_new_entries_)
       suspect_dangling_entry(entry.first, entry.second);
+    for (const auto& [link, directory] : unmatched_link_rows_) {
+      add_suspect(DamageKind::kWrongLinkDirectory, {locate_inode(link.first)},
+                  "inode {} lists link {} in directory {}, which has no such entry", link.first,
+                  link.second, directory);
+    }
     check_root();
     for (ShardId shard; shard.value < shard_count; shard = shard.get_next()) {
       check_link_counts(shard);
@@ -100,6 +105,10 @@ class TreeScanner {
       add_suspect(DamageKind::kOrphanInode, {locate_inode(inode)},
                   "inode {} has no links but is not queued for reclamation", inode);
     }
+    CO_RETURN_IF_ERROR(co_await context_.scan_table<InodeId>(
+        shard, Table::kLink, 2, [&](std::string_view key, InodeId directory) {
+          unmatched_link_rows_[{parse_inode(key), LinkId(Key::parse_integer(key, 1))}] = directory;
+        }));
     co_return co_await context_.scan_table<metadata::LayoutRow>(
         shard, Table::kLayout, 1, [&](std::string_view key, const metadata::LayoutRow& layout) {
           if (index_.find_directory(parse_inode(key)) == nullptr) return;
@@ -228,6 +237,7 @@ class TreeScanner {
       handle_unknown_target(directory, entry);
       return;
     }
+    if (*type != FileType::kDirectory) match_link(directory, entry.target);
     if (*type != entry.target.type) {
       add_suspect(DamageKind::kWrongEntryType, {}, "{} has type {}, but inode {} has type {}",
                   describe_entry(directory, entry), static_cast<int>(entry.target.type), target,
@@ -238,6 +248,16 @@ class TreeScanner {
       add_suspect(DamageKind::kWrongParent, {locate_inode(target)},
                   "{} is directory {}, whose parent is {}", describe_entry(directory, entry),
                   target, child->parent);
+    }
+  }
+
+  void match_link(InodeId directory, const metadata::EntryTarget& target) {
+    const auto row =
+        unmatched_link_rows_.find({target.inode, assign_replacement_flag(target.link, false)});
+    if (row != unmatched_link_rows_.end() && row->second == directory) {
+      unmatched_link_rows_.erase(row);
+    } else {
+      index_.count_link_directory(target.inode, directory);
     }
   }
 
@@ -280,13 +300,24 @@ class TreeScanner {
   }
 
   void check_link_counts(ShardId shard) {
-    index_.visit_inodes(shard, [this](InodeId id, FileType type, InodeIndex::Counts counts) {
+    index_.visit_inodes(shard, [this](InodeId id, FileType type, InodeIndex::Counts counts,
+                                      InodeIndex::LinkDirectoryState state) {
       const auto [link_count, entry_count] = counts;
-      if (link_count == entry_count && (link_count <= 1 || type != FileType::kDirectory)) return;
+      if (link_count == entry_count && (link_count <= 1 || type != FileType::kDirectory)) {
+        check_link_directory(id, state);
+        return;
+      }
       add_suspect(entry_count == 0 ? DamageKind::kOrphanInode : DamageKind::kWrongLinkCount,
                   {locate_inode(id)}, "inode {} has link count {} and {} entries", id, link_count,
                   entry_count);
     });
+  }
+
+  void check_link_directory(InodeId inode, InodeIndex::LinkDirectoryState state) {
+    using enum InodeIndex::LinkDirectoryState;
+    if (state == kCorrect || (state == kUnknown && !map_->has_link_directories)) return;
+    add_suspect(DamageKind::kWrongLinkDirectory, {locate_inode(inode)},
+                "inode {} does not list the directories of its entries", inode);
   }
 
   // Visits each directory once. A missing parent is reported for the entry or the link count.
@@ -317,6 +348,8 @@ class TreeScanner {
   std::shared_ptr<const ClusterMap> map_;
   InodeIndex index_;
   std::map<InodeId, metadata::LayoutRow> layouts_;
+  // The directory of each link row whose entry the scan has not found yet.
+  absl::btree_map<std::pair<InodeId, LinkId>, InodeId> unmatched_link_rows_;
   // The shards of each layout on which the scan has not found a partition yet.
   std::map<InodeId, std::vector<ShardId>> unfound_partitions_;
   // See handle_unknown_target. The key is the shard of the target.

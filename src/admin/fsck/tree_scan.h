@@ -36,8 +36,8 @@ struct TreeScan {
 using EntriesByInode = std::map<InodeId, std::vector<metadata::repair::StoredEntry>>;
 
 // Adds the entries that name an inode of `collected_entries` to its list, unless they are in it.
-// Keeps 2 bytes per inode in memory, 32 more per directory, about 20 more per file with several
-// links, and 32 per range of 1,024 inode numbers that is in use.
+// Keeps 4 bytes per inode in memory, 32 more per directory, about 20 more per file with several
+// links, 30 per link row, and 32 per range of 1,024 inode numbers that is in use.
 Task<Result<TreeScan>> scan_tree(Context& context, EntriesByInode& collected_entries);
 
 }  // namespace reelfs::admin::fsck

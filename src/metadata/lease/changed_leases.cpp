@@ -52,6 +52,7 @@ struct ChangedLeaseCollector {
   // These change nothing that a client can have read.
   void operator()(const EraseMisplacedEntry& /*effect*/) const {}
   void operator()(const MarkPartitionIdle& /*effect*/) const {}
+  void operator()(const RecordLink& /*effect*/) const {}
   void operator()(const auto& effect) const {
     keys.push_back({effect.directory, LeaseScope::kContent});
     add_permission_keys(effect.directory, keys);

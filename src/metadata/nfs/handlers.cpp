@@ -21,15 +21,6 @@ Task<Result<Bytes>> record_first_result(ShardLeader& leader, PinResultRequest re
                                          [&](storage::View& /*view*/) { return request.result; });
 }
 
-Task<Result<InodeId>> read_link_directory(ShardLeader& leader, ReadLinkDirectoryRequest request) {
-  CO_RETURN_IF_ERROR(
-      co_await leader.get_locks().wait_for_intents({make_inode_claim(request.inode)}));
-  co_return co_await leader.get_leadership().execute_step(
-      [&](storage::View& view) -> Result<InodeId> {
-        return load_inode(view, request.inode).value_or(InodeRow()).link_directory;
-      });
-}
-
 }  // namespace
 
 void register_handlers(MetadataService& service) {
@@ -45,7 +36,6 @@ void register_handlers(MetadataService& service) {
   register_table_handlers<&LeaderState::get_pending_mutations, AttachConnectionRequest,
                           AnnounceMutationRequest>(service);
   service.register_handler(&record_first_result);
-  service.register_handler(&read_link_directory);
 }
 
 }  // namespace reelfs::metadata::nfs

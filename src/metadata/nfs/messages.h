@@ -267,14 +267,6 @@ struct HasOpenRequest {
   uint32_t share_access = kNfsShareBoth;
 };
 
-// Sent to the inode's shard. Returns InodeRow::link_directory, or InodeId() for a reclaimed inode.
-struct ReadLinkDirectoryRequest {
-  static constexpr MethodId kMethod{529};
-  using Response = InodeId;
-
-  InodeId inode;
-};
-
 // Returns whether an open other than `open`, of a client with a current lease, conflicts with it.
 // If `open` denies access, later opens of the inode at this shard get needs_share_check.
 struct CheckShareRequest {

@@ -68,7 +68,8 @@ Task<Result<CreateResponse>> plan_create(Planner& planner, const CreateRequest& 
                .device_number = is_device ? request.device_number : 0,
                .parent = entry.name.directory,
                .symlink_target = request.symlink_target};
-  if (row.type == FileType::kRegular) row.link_directory = row.parent;
+  if (planner.records_links() ? row.type != FileType::kDirectory : row.type == FileType::kRegular)
+    row.link_directory = row.parent;
   if (request.is_anonymous) {
     row.link_count = 0;
     row.anonymous_state = AnonymousState::kAwaitsLink;

@@ -70,7 +70,7 @@ Task<Status> check_removal(Planner& planner, const Credentials& credentials,
 
 Task<Status> plan_link_removal(Planner& planner, const EntryTarget& target) {
   Plan& plan = planner.get_plan();
-  plan.add_effect(get_home_shard(target.inode), AddToLinkCount{target.inode, -1});
+  planner.add_to_link_count(target, -1);
   if (target.type != FileType::kDirectory) co_return {};
   CO_ASSIGN_OR_RETURN(const InodeSnapshot directory, co_await planner.read_target(target));
   CO_ASSIGN_OR_RETURN(

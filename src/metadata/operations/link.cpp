@@ -28,9 +28,10 @@ Task<Result<Attributes>> plan_link(Planner& planner, const LinkRequest& request,
     attributes = confirmed.at(0).value_or(attributes);
   }
 
-  planner.get_plan().add_effect(shard, AddToLinkCount{request.inode, 1, entry.name.directory});
   const LinkId link = assign_replacement_flag(LinkId(get_loop().generate_random()), false);
-  planner.set_entry(entry, EntryTarget{request.inode, row.type, link});
+  const EntryTarget target{request.inode, row.type, link};
+  planner.add_to_link_count(target, 1, entry.name.directory);
+  planner.set_entry(entry, target);
   ++attributes.link_count;
   attributes.change_time =
       std::max(planner.get_leader().get_time(), attributes.change_time + Duration(1));

@@ -136,16 +136,15 @@ Task<Result<ObservedEntry>> Planner::read_rename_source(HashedName name,
       should_force_path("metadata.peek_rename_source")) {
     co_return co_await read_entry(std::move(name));
   }
-  const Result<RenameSource> source = co_await leader_.get_router().call_leader(
-      shard,
-      PrepareRenameSourceRequest{attempt_.get_id(), age_, credentials, name, destination_directory},
-      kPrepareTimeout);
+  const PrepareRenameSourceRequest request{attempt_.get_id(),     age_,          credentials, name,
+                                           destination_directory, records_links_};
+  const Result<RenameSource> source =
+      co_await leader_.get_router().call_leader(shard, request, kPrepareTimeout);
   // A copy of the request may have left an intent, which must not belong to this attempt.
   if (!source.has_value() || !source->intent) attempt_.abandon_id();
   if (!source.has_value()) co_return co_await read_entry(std::move(name));
   if (source->intent)
-    attempt_.adopt_intent(*source->intent,
-                          make_source_steps(shard, name, source->state, destination_directory));
+    attempt_.adopt_intent(*source->intent, make_source_steps(shard, request, source->state));
   plan_.add_check(shard, CheckEntry{name, source->state});
   co_return ObservedEntry{shard, std::move(name), source->state};
 }
@@ -170,6 +169,12 @@ void Planner::set_entry(const ObservedEntry& entry, const std::optional<EntryTar
   record_coverage("metadata.partition_activated");
   const InodeId directory = entry.name.directory;
   plan_.add_effect(get_home_shard(directory), SetIdleCounters{directory, entry.shard});
+}
+
+void Planner::add_to_link_count(const EntryTarget& target, int32_t increment, InodeId directory) {
+  AddToLinkCount effect{target.inode, increment, directory};
+  if (records_links_) effect.link = target.link;
+  plan_.add_effect(get_home_shard(target.inode), effect);
 }
 
 Task<Status> Planner::consult_previous_owners(std::vector<ShardId> shards) {

@@ -48,7 +48,11 @@ class Planner {
   Task<Result<InodeSnapshot>> read_target(const EntryTarget& target);
 
   void set_entry(const ObservedEntry& entry, const std::optional<EntryTarget>& target);
+  // Plans that the link `target` is added to `directory` (1), moved there (0) or removed (-1).
+  void add_to_link_count(const EntryTarget& target, int32_t increment, InodeId directory = {});
 
+  // True from feature version 4. It is constant, so that the steps of one plan agree.
+  [[nodiscard]] bool records_links() const { return records_links_; }
   [[nodiscard]] ShardLeader& get_leader() const { return leader_; }
   // The time that the earlier attempts of the mutation have taken.
   [[nodiscard]] Duration get_retry_time() const { return retry_time_.value_or(Duration()); }
@@ -68,6 +72,7 @@ class Planner {
   Age age_;
   // Unset in the first attempt.
   std::optional<Duration> retry_time_;
+  bool records_links_ = leader_.get_router().get_map().feature_version >= kFeatureVersion4;
   Attempt attempt_{leader_.get_coordinator()};
   Plan plan_;
   std::optional<EncodedReply> previous_reply_;

@@ -53,13 +53,12 @@ Task<Status> plan_move(Planner& planner, const Credentials& credentials, const E
                        InodeId old_directory, const ObservedEntry& destination) {
   const LinkId link = assign_replacement_flag(target.link, destination.state.target.has_value());
   planner.set_entry(destination, EntryTarget{target.inode, target.type, link});
-  const ShardId shard = get_home_shard(target.inode);
   if (!is_directory_target(target) || old_directory == destination.name.directory) {
-    planner.get_plan().add_effect(shard,
-                                  AddToLinkCount{target.inode, 0, destination.name.directory});
+    planner.add_to_link_count(target, 0, destination.name.directory);
     co_return {};
   }
-  planner.get_plan().add_effect(shard, SetParent{target.inode, destination.name.directory});
+  planner.get_plan().add_effect(get_home_shard(target.inode),
+                                SetParent{target.inode, destination.name.directory});
   if (credentials.user == kRootUser) co_return {};
   // The move rewrites the directory's "..".
   CO_ASSIGN_OR_RETURN(const InodeSnapshot directory, co_await planner.read_target(target));

@@ -26,13 +26,15 @@ bool can_prepare_source(ShardId shard, const PrepareRenameSourceRequest& request
 
 }  // namespace
 
-ParticipantPlan make_source_steps(ShardId shard, const HashedName& entry, const EntryState& state,
-                                  InodeId link_directory) {
-  ParticipantPlan steps{shard, {CheckEntry{entry, state}}};
+ParticipantPlan make_source_steps(ShardId shard, const PrepareRenameSourceRequest& request,
+                                  const EntryState& state) {
+  ParticipantPlan steps{shard, {CheckEntry{request.entry, state}}};
   if (state.target && get_home_shard(state.target->inode) == shard) {
-    steps.effects.emplace_back(AddToLinkCount{state.target->inode, 0, link_directory});
+    AddToLinkCount move{state.target->inode, 0, request.link_directory};
+    if (request.records_link) move.link = state.target->link;
+    steps.effects.emplace_back(move);
   }
-  steps.effects.emplace_back(SetEntry{entry, std::nullopt});
+  steps.effects.emplace_back(SetEntry{request.entry, std::nullopt});
   return steps;
 }
 
@@ -51,8 +53,7 @@ Task<Result<RenameSource>> prepare_rename_source(ShardLeader& leader,
   CO_ASSIGN_OR_RETURN(
       const IntentId intent,
       co_await leader.get_participant().prepare_intent(
-          {{request.attempt, request.age,
-            make_source_steps(shard, request.entry, state, request.link_directory)}}));
+          {{request.attempt, request.age, make_source_steps(shard, request, state)}}));
   record_coverage("metadata.rename_source_prepared");
   co_return RenameSource{state, intent};
 }

@@ -27,11 +27,14 @@ struct PrepareRenameSourceRequest {
   HashedName entry;
   // See AddToLinkCount.
   InodeId link_directory;
+  // Sets AddToLinkCount::link.
+  bool records_link = false;
 };
 
 // Returns the steps on `shard` of a rename that moves the file at `entry` to another shard.
-[[nodiscard]] ParticipantPlan make_source_steps(ShardId shard, const HashedName& entry,
-                                                const EntryState& state, InodeId link_directory);
+[[nodiscard]] ParticipantPlan make_source_steps(ShardId shard,
+                                                const PrepareRenameSourceRequest& request,
+                                                const EntryState& state);
 
 Task<Result<RenameSource>> prepare_rename_source(ShardLeader& leader,
                                                  PrepareRenameSourceRequest request);

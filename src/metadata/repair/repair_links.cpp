@@ -39,6 +39,9 @@ class LinkRepairPlanner {
       remove_entries();
     }
     plan_.add_effect(get_home_shard(inode_), SetLinkCount{inode_, changes_.link_count});
+    if (planner_.records_links()) {
+      for (const RecordLink& link : links_) plan_.add_effect(get_home_shard(inode_), link);
+    }
     co_return std::move(changes_);
   }
 
@@ -83,8 +86,9 @@ class LinkRepairPlanner {
         CO_RETURN_IF_ERROR(co_await add_to_lost_and_found(row, stored->name.name, target));
       } else if (is_misplaced) {
         CO_RETURN_IF_ERROR(co_await add_entry({stored->name.directory, stored->name.name}, target));
-      } else if (target != stored->target) {
-        planner_.set_entry(*lookup, target);
+      } else {
+        if (target != stored->target) planner_.set_entry(*lookup, target);
+        links_.push_back({inode_, target.link, stored->name.directory});
       }
     }
     if (changes_.link_count >= expected_link_count) co_return {};
@@ -152,6 +156,7 @@ class LinkRepairPlanner {
         continue;
       }
       planner_.set_entry(entry, target);
+      links_.push_back({inode_, target.link, preferred.directory});
       changes_.added_entries.push_back({preferred.directory, name});
       co_return {};
     }
@@ -166,6 +171,8 @@ class LinkRepairPlanner {
   const RepairLinksRequest& request_;
   InodeId inode_;
   std::vector<ClassifiedEntry> entries_;
+  // The links after the repair.
+  std::vector<RecordLink> links_;
   LinkChanges changes_;
 };
 

@@ -18,8 +18,8 @@ InodeId get_key_inode(std::string_view key) { return InodeId(Key::parse_integer(
 bool is_versioned_key(std::string_view key) {
   using enum Table;
   constexpr std::array kTables{
-      kInode,      kBucket, kPartition, kPartitionCounters, kLayout,
-      kInlineData, kBlock,  kChunkUse,  kPendingErasure,    kExtendedAttributes};
+      kInode, kBucket,   kPartition,      kPartitionCounters,  kLayout, kInlineData,
+      kBlock, kChunkUse, kPendingErasure, kExtendedAttributes, kLink};
   return key.size() >= kInodeKeySize && std::ranges::count(kTables, get_table(key)) > 0;
 }
 

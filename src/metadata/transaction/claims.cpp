@@ -20,6 +20,7 @@ struct ClaimCollector {
   void operator()(const CheckInode& step) const { add_claim(kShared, kInode, step.inode); }
   void operator()(const CheckParent& step) const { add_claim(kShared, kParent, step.directory); }
   void operator()(const AddToLinkCount& step) const { add_claim(kExclusive, kInode, step.inode); }
+  void operator()(const RecordLink& step) const { add_claim(kExclusive, kInode, step.inode); }
   void operator()(const ExtendLayout& step) const { add_claim(kExclusive, kInode, step.directory); }
   void operator()(const CreateInode& step) const {
     add_claim(kExclusive, kInode, step.inode);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "metadata/damage.h"
+#include "metadata/links/link_rows.h"
 #include "metadata/request_records.h"
 #include "runtime/test_hooks.h"
 
@@ -78,11 +79,15 @@ class EffectWriter {
       }
       row.link_count += effect.increment;
       if (row.link_count == 0) add_orphan(effect.inode);
-      if (row.type == FileType::kRegular && effect.increment >= 0 &&
-          row.link_directory != effect.link_directory) {
-        row.link_directory = row.link_count == 1 ? effect.link_directory : InodeId();
-      }
+      if (row.type != FileType::kDirectory) update_link_directories(effect, row);
     });
+  }
+
+  void operator()(const RecordLink& effect) {
+    Result<InodeRow> row = load_inode(view_, effect.inode);
+    if (!row.has_value() || row->type == FileType::kDirectory) return;
+    record_link(view_, effect.inode, *row, effect.link, effect.link_directory);
+    view_.put_row(make_inode_key(effect.inode), *row);
   }
 
   void operator()(const SetParent& effect) {
@@ -188,10 +193,14 @@ class EffectWriter {
   }
 
   void operator()(const SetLinkCount& effect) {
-    if (!view_.get_value(make_inode_key(effect.inode))) return;
+    if (!view_.get_value(make_inode_key(effect.inode))) {
+      InodeRow missing_row;
+      erase_link_directories(view_, effect.inode, missing_row);
+      return;
+    }
     update_inode(effect.inode, [&](InodeRow& row) {
       row.link_count = effect.link_count;
-      row.link_directory = {};
+      erase_link_directories(view_, effect.inode, row);
     });
     const Key orphan_key(Table::kOrphan, effect.inode.value);
     if (effect.link_count > 0) {
@@ -210,6 +219,21 @@ class EffectWriter {
   }
 
  private:
+  void update_link_directories(const AddToLinkCount& effect, InodeRow& row) {
+    if (effect.link && effect.increment < 0) {
+      erase_link(view_, effect.inode, row, *effect.link);
+    } else if (effect.link) {
+      record_link(view_, effect.inode, row, *effect.link, effect.link_directory);
+    } else {
+      // The coordinator has feature version 3, although other shards may already have the next.
+      if (row.link_row_count > 0) erase_link_directories(view_, effect.inode, row);
+      if (effect.increment >= 0 && row.link_directory != effect.link_directory) {
+        const bool is_known = row.link_count == 1 && row.type == FileType::kRegular;
+        row.link_directory = is_known ? effect.link_directory : InodeId();
+      }
+    }
+  }
+
   void add_orphan(InodeId inode) {
     view_.insert_row(Key(Table::kOrphan, inode.value), rpc::Empty());
     has_added_orphan_ = true;

@@ -84,6 +84,14 @@ struct AddToLinkCount {
   int32_t increment = 0;
   // The directory of the added or moved link. See InodeRow::link_directory.
   InodeId link_directory;
+  // The added, moved or removed link. From feature version 4.
+  std::optional<LinkId> link;
+};
+// Records the directory of an existing link, and changes no attribute. From feature version 4.
+struct RecordLink {
+  InodeId inode;
+  LinkId link;
+  InodeId link_directory;
 };
 struct SetParent {
   InodeId directory;
@@ -140,7 +148,7 @@ struct CheckMisplacedEntry {
 struct EraseMisplacedEntry {
   HashedName entry;
 };
-// Has no effect on a missing inode.
+// Also makes the directories of the links unknown. A missing inode only loses its link rows.
 struct SetLinkCount {
   InodeId inode;
   uint32_t link_count = 0;
@@ -156,7 +164,7 @@ using Check = std::variant<CheckEntry, CheckInode, CheckParent, CheckEmptiness,
 using Effect = std::variant<SetEntry, CreateInode, AddToLinkCount, SetParent, RemovePartition,
                             SetPartitionPermissions, SetDirectoryAttributes, MarkPartitionIdle,
                             SetIdleCounters, ShrinkPartition, AdoptPartition, ExtendLayout,
-                            EraseMisplacedEntry, SetLinkCount, SetEntryCounts>;
+                            EraseMisplacedEntry, SetLinkCount, SetEntryCounts, RecordLink>;
 
 struct ParticipantPlan {
   ShardId shard;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "metadata/messages.h"
 #include "unit/admin/fsck_fixture.h"
 
 namespace reelfs::admin {
@@ -28,6 +29,23 @@ TEST_F(FsckTest, DetectsAnOrphan) {
 TEST_F(FsckTest, DetectsAWrongLinkCount) {
   apply_effect(file_, metadata::AddToLinkCount{file_, 1});
   EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kWrongLinkCount));
+}
+
+TEST_F(FsckTest, DetectsAndRepairsWrongLinkDirectories) {
+  const auto expect_repair = [&](metadata::Effect damage) {
+    apply_effect(file_, std::move(damage));
+    EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kWrongLinkDirectory));
+    EXPECT_TRUE(simulator_.run_task(start_fsck(/*repairs_damage=*/true)).is_clean());
+  };
+  expect_repair(metadata::RecordLink{file_, LinkId(), outer_});
+  ASSERT_TRUE(is_ok(run_client(session_->link_inode({}, file_, {outer_, "link"}))));
+  const LinkId link =
+      call_shard(get_home_shard(outer_), metadata::PeekEntryRequest{hash_name(outer_, "link")})
+          .target.value_or(metadata::EntryTarget())
+          .link;
+  expect_repair(metadata::RecordLink{file_, link, kRootInode});
+  expect_repair(metadata::RecordLink{file_, link, inner_});
+  expect_repair(metadata::SetLinkCount{file_, 2});
 }
 
 TEST_F(FsckTest, DetectsADirectoryWithTwoNames) {

@@ -28,9 +28,10 @@ TEST(InodeIndexTest, KeepsTheCountsOfDenseAndSparseInodes) {
     }
   }
   Inodes visited;
-  index.visit_inodes(shard, [&](InodeId id, FileType type, InodeIndex::Counts counts) {
-    visited[id] = {type, counts.link_count, counts.entry_count};
-  });
+  index.visit_inodes(shard,
+                     [&](InodeId id, FileType type, InodeIndex::Counts counts, auto /*state*/) {
+                       visited[id] = {type, counts.link_count, counts.entry_count};
+                     });
   EXPECT_EQ(visited, expected);
   EXPECT_FALSE(index.is_above_known_inodes(last_id));
   EXPECT_TRUE(index.is_above_known_inodes(last_id.get_next()));

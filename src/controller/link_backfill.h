@@ -1,0 +1,11 @@
+#pragma once
+
+#include "topology/shard_router.h"
+
+namespace reelfs::controller {
+
+// Returns when every shard has recorded the links from before feature version 4. Requires that
+// every shard leader knows that version. The shards store their progress.
+Task<> backfill_link_directories(ShardRouter& router);
+
+}  // namespace reelfs::controller
