@@ -86,7 +86,7 @@ struct MountState {
         kernel(*this, process),
         file_notifier(kernel, nodes, process),
         end_reader_pool(process, "end-readers", 1),
-        name_service(process.create_worker_pool("groups", 1), nfs::look_up_system_groups),
+        name_service(process.create_worker_pool("groups", 1), gateway::look_up_system_groups),
         inspection_pool(process.create_worker_pool("inspect", kInspectionThreadCount)) {
     client.get_capabilities().enable_eviction([this] { return nodes.list_inodes(); });
   }
@@ -115,7 +115,7 @@ struct MountState {
   absl::btree_map<std::pair<KernelNodeId, HandleId>, const FileHandle*> writable_handles;
   HandleTable<DirectoryHandle> directories;
   GroupReader groups;
-  nfs::GroupResolver name_service;
+  gateway::GroupResolver name_service;
   // The handles that may have buffered entries, with their number at the last reply.
   absl::btree_map<HandleId, size_t> buffered_listings;
   size_t buffered_entry_count = 0;

@@ -150,11 +150,6 @@ Task<Result<CreateSessionResponse>> Gateway::execute_request(CreateSessionReques
   return router_.call_leader(shard, std::move(request));
 }
 
-Task<Result<rpc::Empty>> Gateway::execute_request(metadata::RefuseRequest request) {
-  CO_RETURN_IF_ERROR(check_common_fields(request));
-  co_return co_await metadata::send_refusal(router_, directory_router_, std::move(request));
-}
-
 Task<> Gateway::refresh_attributes(Attributes& attributes) {
   attributes = (co_await reader_.read_attributes(attributes.inode)).value_or(attributes);
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "chunk/chunk_client.h"
-#include "gateway/access/ancestor_finder.h"
+#include "gateway/access/authorizer.h"
 #include "gateway/access/open_token.h"
 #include "gateway/activity_meter.h"
 #include "gateway/data/data_path.h"
@@ -10,7 +10,6 @@
 #include "gateway/namespace_reader.h"
 #include "gateway/request_validation.h"
 #include "metadata/options.h"
-#include "metadata/refusals.h"
 #include "protocol/conditional_operations.h"
 #include "protocol/data_operations.h"
 #include "protocol/inode_operations.h"
@@ -57,7 +56,6 @@ class Gateway {
     return data_path_.upload_data(std::move(request));
   }
   Task<Result<CreateSessionResponse>> execute_request(CreateSessionRequest request);
-  Task<Result<rpc::Empty>> execute_request(metadata::RefuseRequest request);
   template <typename Request>
   Task<Result<typename Request::Response>> execute_request(ConfinedRequest<Request> request) {
     CO_RETURN_IF_ERROR(check_common_fields(request));
@@ -98,7 +96,7 @@ class Gateway {
   ActivityMeter& get_meter() { return meter_; }
   // Front ends apply the exports with these two.
   MapLease& get_map_lease() { return map_lease_; }
-  AncestorFinder& get_ancestor_finder() { return ancestor_finder_; }
+  Authorizer& get_authorizer() { return authorizer_; }
 
  private:
   template <typename Request>
@@ -146,7 +144,7 @@ class Gateway {
   LeaseBroker lease_broker_;
   MapLease map_lease_{router_};
   NamespaceReader reader_;
-  AncestorFinder ancestor_finder_{reader_};
+  Authorizer authorizer_{router_, directory_router_, reader_};
   ConfirmedReader confirmed_reader_{router_, lease_broker_, reader_};
   DataPath data_path_;
   ActivityMeter meter_;

@@ -26,10 +26,9 @@ auto get_version(const CachedLookup& lookup) {
 // The link count may be out of date, because a path key does not cover it.
 bool may_prefetch_subdirectories(const Attributes& directory) {
   constexpr uint32_t kLeafLinkCount = 2;
-  constexpr uint16_t kReadAndSearchBits = 0555;
   return directory.type == FileType::kDirectory &&
          directory.link_count <= kLeafLinkCount + kMaximumPrefetchedWidth &&
-         (directory.mode & kReadAndSearchBits) == kReadAndSearchBits;
+         is_granted_to_everyone(get_permissions(directory), kAccessRead | kAccessExecute);
 }
 
 }  // namespace

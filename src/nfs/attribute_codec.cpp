@@ -62,7 +62,7 @@ bool encode_inode_attribute(XdrEncoder& encoder, Attribute attribute,
     case Attribute::kSize:
       return write(inode.size);
     case Attribute::kFileSystemId:
-      return write(source.map.cluster_id, source.handle.export_root);
+      return write(source.map.cluster_id, source.handle.get_file_system_id());
     case Attribute::kFileHandle:
       return write(encode_file_handle(source.map.token_key, source.handle));
     case Attribute::kFileId:

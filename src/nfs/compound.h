@@ -26,7 +26,7 @@ struct LaneServices {
   NodeServices& node;
   BackChannels back_channels;
   LockWaiters lock_waiters{gateway, back_channels};
-  GroupResolver groups{node.name_service_pool, node.look_up_groups};
+  gateway::GroupResolver groups{node.name_service_pool, node.look_up_groups};
   SessionCache sessions{router, node.slot_epochs};
   DirectoryChanges directory_changes{gateway, router};
   ExportViewCache export_views;
@@ -39,12 +39,8 @@ struct SelectedFile {
   std::optional<NfsStateId> state;
   // From this compound's last read or mutation of the inode.
   std::optional<Attributes> attributes;
-  // The root of the innermost export around the file. The handle may be older than that export.
-  InodeId covering_root = handle.export_root;
-  // The root of the innermost export around handle.export_root. Both exports restrict access.
-  InodeId handle_root = handle.export_root;
-  // True if both roots of a regular file were derived from InodeRow::link_directory.
-  bool has_link_directory = false;
+  // Empty for a pseudo-directory, and after a refusal.
+  gateway::Authorization authorization;
 };
 
 // One operation sends up to four mutations. Each has a request slot of its own, because a shard
@@ -131,6 +127,8 @@ class Compound {
   Task<Result<SelectedFile>> resolve_handle(FileHandle handle);
   // Makes `handle` the current file. Calls refuse_access if the peer may no longer use it.
   Task<Status> select_file(FileHandle handle);
+  // Makes `handle`, which is from get_exports, the current file.
+  void select_export_path(FileHandle handle, HandleVersion version);
   // Returns an entry of the current directory. The root of another export enters that export.
   [[nodiscard]] SelectedFile make_child_file(InodeId inode, FileType type) const;
 
@@ -145,14 +143,18 @@ class Compound {
   // Also fails unless the state belongs to the current file.
   Result<NfsStateId> resolve_file_state(const NfsStateId& state) const;
 
-  // Requires a current file.
-  [[nodiscard]] ExportRules get_export_rules() const;
+  // Returns the root of the innermost export around the current directory.
+  [[nodiscard]] InodeId get_export_root() const;
   // As the client sent them.
   [[nodiscard]] const Credentials& get_principal() const { return call_.credentials; }
   // As the export of the current file maps them. Requires a current file.
   [[nodiscard]] Credentials get_credentials() const;
   // Fails with NFS4ERR_ROFS, also in a snapshot. Requires a current file.
   Status check_export_is_writable() const;
+  // Checks the export and the permissions. `attributes` are of the current file or of its entry.
+  Status check_access(const Attributes& attributes, uint8_t access_mask) const;
+  // Adds the exports that have allowed `open`, with their present rules.
+  Task<Status> add_open_rights(const home::OpenState& open, gateway::Authorization& authorization);
 
   std::optional<SelectedFile> current_file;
   std::optional<SelectedFile> saved_file;
@@ -191,14 +193,19 @@ class Compound {
   Status check_position(Opcode opcode) const;
   Status check_reply_size(size_t added_size = 0) const;
   Task<Status> pin_resolution(Status status);
-  // Like find_covering_root, but fails with kNotDirectory if `directory` was removed.
-  Task<Result<InodeId>> find_export_root(InodeId directory);
-  // Returns the root of the innermost export around the file, or fails with NFS4ERR_STALE.
-  Task<Result<InodeId>> find_covering_root(FileHandle handle);
-  // The same for the directory that has the links of the regular file `handle`. Returns nothing if
-  // the export in the handle applies instead.
-  Task<Result<std::optional<InodeId>>> find_link_root(FileHandle handle);
-  Task<Result<SelectedFile>> resolve_regular_file(FileHandle handle);
+
+  // The results of the following methods are empty outside the peer's exports.
+  Task<Result<gateway::Authorization>> authorize_directory(FileHandle handle);
+  Task<Result<gateway::Authorization>> authorize_file(FileHandle handle);
+  // Returns the export of the open that `operations` use, normally without a request to a shard.
+  Task<Result<gateway::Authorization>> authorize_transfer(FileHandle handle,
+                                                          std::span<const Operation> operations);
+  // Returns the export around a directory that is or was the root of one.
+  Task<Result<gateway::Authorization>> authorize_former_root(InodeId export_root);
+  // Authorizer::authorize_directory, with retries.
+  Task<Result<gateway::Authorization>> search_exports(InodeId directory);
+  // Returns at least the share access and the authorizing roots of the client's opens.
+  Task<Result<std::vector<home::OpenState>>> list_opens(FileHandle handle);
 
   LaneServices& services_;
   ExportViewCache::Peer& peer_;
@@ -222,10 +229,8 @@ class Compound {
   std::optional<SlotClaim> claim_;
   bool should_cache_reply_ = false;
   size_t sequence_flags_offset_ = 0;
-  // Those of the caller according to the server, if an export needs them.
-  std::optional<std::vector<GroupId>> resolved_groups_;
-  // The same for the user that the caller becomes where root is squashed.
-  std::optional<std::vector<GroupId>> squashed_groups_;
+  // Set if an export needs them.
+  gateway::ResolvedGroups resolved_groups_;
   std::string reply_;
   XdrEncoder output_{reply_};
   std::optional<Future<Result<home::CloseOpenResponse>>> started_close_;

@@ -100,7 +100,7 @@ Task<Status> Compound::execute_next_operation() {
   const size_t status_offset = output_.reserve_integer();
   StartedOperation started = check_position(opcode);
   // Not in SEQUENCE, whose failure must leave the slot unchanged.
-  if (claim_ && index_ == 1 && exports_->has_group_resolution()) {
+  if (claim_ && index_ == 1 && exports_->get_strictest_rules().resolves_groups) {
     if (Status resolved = co_await resolve_groups(); !resolved) started = std::move(resolved);
   }
   if (std::get<Status>(started)) started = admit_operation(opcode);
@@ -147,18 +147,14 @@ Task<Status> Compound::execute_next_operation() {
 }
 
 Task<Status> Compound::resolve_groups() {
-  const UserId user = call_.credentials.user;
-  auto groups = co_await services_.groups.resolve_groups(user);
-  if (groups) resolved_groups_ = *groups;
-  if (groups && user == kRootUser)
-    groups = co_await services_.groups.resolve_groups(UserId(kAnonymousId));
+  auto groups = co_await services_.groups.resolve_caller(call_.credentials.user);
   if (groups) {
-    squashed_groups_ = std::move(*groups);
+    resolved_groups_ = std::move(*groups);
     co_return Status();
   }
   // After NFS4ERR_DELAY the client sends a new request, although this one may have been applied.
   if (may_be_resend() && last_mutation_index_ > 0) co_return make_error(ErrorCode::kUnavailable);
-  co_return refuse_access(std::move(groups.error()));
+  co_return refuse_access(make_error(NfsStatus::kDelay).value());
 }
 
 const CloseOperation* Compound::find_following_close() const {

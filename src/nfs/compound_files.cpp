@@ -1,5 +1,4 @@
 // The current file of a COMPOUND, and the protocol's errors for files and names.
-#include "metadata/links/messages.h"
 #include "nfs/compound.h"
 
 namespace reelfs::nfs {
@@ -7,160 +6,45 @@ namespace {
 
 constexpr uint16_t kPseudoDirectoryMode = 0555;
 
-bool is_operation_of_open_file(const Operation& operation) {
-  using enum Opcode;
-  const auto requires_open = [](const NfsStateId& state) {
-    return state != kAnonymousStateId && state != kBypassStateId;
-  };
-  if (const auto* const read = std::get_if<ReadOperation>(&operation))
-    return requires_open(read->state);
-  if (const auto* const write = std::get_if<WriteOperation>(&operation))
-    return requires_open(write->state);
-  return is_one_of(get_opcode(operation),
-                   {kGetAttributes, kCommit, kLock, kUnlock, kDowngradeOpen, kClose});
-}
-
-// Linux sends no state id for fchmod, futimens or fsetxattr.
-bool is_operation_of_writable_descriptor(const Operation& operation) {
-  using enum Opcode;
-  return is_operation_of_open_file(operation) ||
-         is_one_of(get_opcode(operation), {kSetAttributes, kAllocate, kDeallocate,
-                                           kSetExtendedAttribute, kRemoveExtendedAttribute});
-}
-
 }  // namespace
-
-Task<Result<InodeId>> Compound::find_export_root(InodeId directory) {
-  const auto find_ancestor = [this, directory] {
-    return services_.gateway.get_ancestor_finder().find_ancestor(
-        directory, [this](InodeId ancestor) { return exports_->is_export_root(ancestor); });
-  };
-  CO_ASSIGN_OR_RETURN(const std::optional<InodeId> root,
-                      co_await retry_transient_errors(find_ancestor));
-  if (!root || exports_->find_rules(*root) == nullptr) co_return make_error(NfsStatus::kStale);
-  co_return *root;
-}
-
-// An inode other than an existing directory is taken to be below the export root in its handle.
-Task<Result<InodeId>> Compound::find_covering_root(FileHandle handle) {
-  if (exports_->has_only_root_export()) co_return kRootInode;
-  // Nothing moves inside an exported snapshot.
-  if (is_snapshot_inode(handle.export_root) && exports_->find_rules(handle.export_root) != nullptr)
-    co_return handle.export_root;
-  auto root = co_await find_export_root(handle.type == FileType::kDirectory ? handle.inode
-                                                                            : handle.export_root);
-  if (has_error(root, ErrorCode::kNotDirectory))
-    root = co_await find_export_root(handle.export_root);
-  if (has_error(root, ErrorCode::kNotDirectory)) co_return make_error(NfsStatus::kStale);
-  co_return root;
-}
-
-Task<Result<std::optional<InodeId>>> Compound::find_link_root(FileHandle handle) {
-  const auto read_directory = [&] {
-    return call_shard(services_.router, get_home_shard(handle.inode),
-                      metadata::ReadLinkDirectoryRequest{handle.inode});
-  };
-  CO_ASSIGN_OR_RETURN(InodeId directory, co_await read_directory());
-  Result<InodeId> root;
-  for (InodeId previous_directory; directory != InodeId() && directory != previous_directory;) {
-    const InodeId previous_root = root.value_or(InodeId());
-    root = co_await find_export_root(directory);
-    if (root == handle.export_root || root == previous_root || metadata::has_transient_error(root))
-      co_return root;
-    // The file may have left `directory` before that was moved or removed.
-    previous_directory = directory;
-    CO_ASSIGN_OR_RETURN(directory, co_await read_directory());
-  }
-  if (directory == InodeId() || has_error(root, ErrorCode::kNotDirectory)) co_return std::nullopt;
-  if (root) co_return root;
-  CO_ASSIGN_OR_RETURN(const bool is_open,
-                      co_await call_home(home::HasOpenRequest{get_client(), handle.inode}));
-  if (is_open) co_return std::nullopt;
-  co_return root;
-}
-
-// The export around the file applies. An open file also keeps the rights of its handle's export,
-// because the client discards its buffered data after a refused WRITE.
-Task<Result<SelectedFile>> Compound::resolve_regular_file(FileHandle handle) {
-  Result<InodeId> root = co_await find_covering_root(handle);
-  if (metadata::has_transient_error(root)) co_return make_error(root.error());
-  const auto later_operations = std::span(call_.operations).subspan(index_ + 1);
-  const bool is_handle_writable = root && !exports_->find_rules(*root)->is_read_only;
-  const bool is_allowed_by_handle =
-      root && std::ranges::all_of(later_operations, is_operation_of_open_file) &&
-      (is_handle_writable || !has_later_operation(Opcode::kWrite));
-  std::optional<InodeId> link_root;
-  if (!is_allowed_by_handle) {
-    CO_ASSIGN_OR_RETURN(link_root, co_await find_link_root(handle));
-  }
-  if (is_handle_writable && link_root && exports_->find_rules(*link_root)->is_read_only &&
-      std::ranges::all_of(later_operations, is_operation_of_writable_descriptor)) {
-    CO_ASSIGN_OR_RETURN(
-        const bool is_open_for_writing,
-        co_await call_home(home::HasOpenRequest{get_client(), handle.inode, kNfsShareWrite}));
-    if (is_open_for_writing) link_root.reset();
-  }
-  if (link_root) root = *link_root;
-  CO_RETURN_IF_ERROR(root);
-  co_return SelectedFile{.handle = handle,
-                         .covering_root = *root,
-                         .handle_root = *root,
-                         .has_link_directory = link_root.has_value()};
-}
-
-Task<Result<SelectedFile>> Compound::resolve_handle(FileHandle handle) {
-  SelectedFile file{handle};
-  if (handle.is_pseudo_directory()) {
-    if (exports_->find_pseudo_directory(handle.inode) == nullptr)
-      co_return make_error(NfsStatus::kStale);
-    co_return file;
-  }
-  if (handle.snapshot_epoch != SnapshotEpoch() &&
-      get_map().snapshot_catalog.has_epoch_ended(handle.snapshot_epoch))
-    co_return make_error(ErrorCode::kStaleInode);
-  if (handle.type == FileType::kRegular && !is_snapshot_inode(handle.inode) &&
-      !exports_->has_only_root_export()) {
-    co_return co_await resolve_regular_file(handle);
-  }
-  CO_ASSIGN_OR_RETURN(file.covering_root, co_await find_covering_root(handle));
-  if (handle.type != FileType::kDirectory) {
-    file.handle_root = file.covering_root;
-  } else if (file.covering_root != handle.export_root) {
-    const FileHandle root{handle.export_root, handle.export_root};
-    CO_ASSIGN_OR_RETURN(file.handle_root, co_await find_covering_root(root));
-  }
-  co_return file;
-}
 
 Task<Status> Compound::select_file(FileHandle handle) {
   const Result<SelectedFile> file = co_await resolve_handle(handle);
-  if (metadata::has_transient_error(file)) co_return make_error(file.error());
+  if (!file && !is_final_refusal(file)) co_return make_error(file.error());
   if (!file) CO_RETURN_IF_ERROR(refuse_access(file.error()));
   current_file = file.value_or(SelectedFile{handle});
   co_return Status();
 }
 
-// An entry inherits the export root of its parent's handle, which is also its file system id. The
-// handle of a file must not depend on the exports: a client caches each handle's size separately,
-// so appends through two handles overwrite each other.
+void Compound::select_export_path(FileHandle handle, HandleVersion version) {
+  current_file = {.handle = handle, .authorization = exports_->authorize_root(handle.export_root)};
+  current_file->handle.assign_version(version);
+}
+
+// The handle of a file must not depend on the exports: a client caches each handle's size
+// separately, so appends through two handles overwrite each other.
 SelectedFile Compound::make_child_file(InodeId inode, FileType type) const {
   const FileHandle& parent = current_file->handle;
   SelectedFile child{.handle = {parent.export_root, inode, type},
-                     .covering_root = current_file->covering_root,
-                     .handle_root = current_file->handle_root};
+                     .authorization = current_file->authorization};
   child.handle.snapshot_epoch = parent.snapshot_epoch;
   if (is_snapshot_directory(parent.inode)) {
+    child.handle.export_root = parent.find_export_root().value_or(get_export_root());
     const auto& snapshots = get_map().snapshot_catalog.snapshots;
     const auto snapshot = std::ranges::find(snapshots, get_snapshot_tag(inode), &SnapshotInfo::tag);
     // The handles of a snapshot from before feature version 3 must not change.
     if (snapshot != snapshots.end() && snapshot->shard_count > 0)
       child.handle.snapshot_epoch = snapshot->epoch;
   }
-  if (type != FileType::kDirectory) return child;
-  if (exports_->is_export_root(get_live_inode(inode)))
-    child.covering_root = child.handle_root = child.handle.export_root = get_live_inode(inode);
-  child.handle.snapshot_origin =
-      is_snapshot_directory(inode) ? parent.inode : parent.snapshot_origin;
+  if (type == FileType::kDirectory) {
+    if (const InodeId root = get_live_inode(inode); exports_->is_export_root(root)) {
+      child.handle.export_root = root;
+      child.authorization = exports_->authorize_root(root);
+    }
+    child.handle.snapshot_origin =
+        is_snapshot_directory(inode) ? parent.inode : parent.snapshot_origin;
+  }
+  child.handle.assign_version(parent.version);
   return child;
 }
 
@@ -215,34 +99,6 @@ Result<NfsStateId> Compound::resolve_file_state(const NfsStateId& state) const {
   ASSIGN_OR_RETURN(const NfsStateId resolved, resolve_state(state));
   if (resolved.inode != handle.inode) return make_error(NfsStatus::kBadStateId);
   return resolved;
-}
-
-// A directory allows no more than the handles of its files, or else OPEN could truncate a file that
-// the client then cannot write.
-ExportRules Compound::get_export_rules() const {
-  const ExportRules* const covering_rules = exports_->find_rules(current_file->covering_root);
-  const ExportRules* const handle_rules = exports_->find_rules(current_file->handle_root);
-  if (covering_rules == nullptr || handle_rules == nullptr) return {};
-  ExportRules rules = *handle_rules;
-  rules.is_read_only |= covering_rules->is_read_only;
-  rules.squashes_root |= covering_rules->squashes_root;
-  rules.resolves_groups |= covering_rules->resolves_groups;
-  return rules;
-}
-
-Credentials Compound::get_credentials() const {
-  Credentials credentials = call_.credentials;
-  const ExportRules rules = get_export_rules();
-  const auto& groups = rules.squashes_root ? squashed_groups_ : resolved_groups_;
-  if (rules.resolves_groups && groups) credentials.supplementary_groups = *groups;
-  if (rules.squashes_root) squash_root(credentials);
-  return credentials;
-}
-
-Status Compound::check_export_is_writable() const {
-  return get_export_rules().is_read_only || is_snapshot_inode(current_file->handle.inode)
-             ? make_error(NfsStatus::kReadOnly)
-             : Status();
 }
 
 Attributes make_pseudo_attributes(InodeId id, MapVersion version) {

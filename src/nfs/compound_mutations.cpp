@@ -35,8 +35,7 @@ Task<Status> Compound::admit_mutation(RequestId id, metadata::MutationTarget tar
   if (!is_final_refusal(admission) || current_file->handle.is_pseudo_directory())
     co_return admission;
   CO_RETURN_IF_ERROR(co_await retry_transient_errors([&] {
-    return services_.gateway.execute_request(
-        metadata::RefuseRequest{id, target, admission.error()});
+    return services_.gateway.get_authorizer().record_refusal({id, target, admission.error()});
   }));
   record_coverage("nfs.refusal_found_success");
   // The rest of the compound needs the owners and the groups.

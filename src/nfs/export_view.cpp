@@ -25,15 +25,14 @@ ExportView::ExportView(const ClusterMap& map, std::string_view peer_address)
   ExportViewKey key(map, peer_address);
   const SelectedExports selected = select_exports(map.exports, std::move(key.matches));
   for (const auto& [root, rules] : selected.rules_by_root) {
-    if (!key.has_privileged_port && !rules.allows_unprivileged_ports) {
-      refused_roots_.insert(root);
-      continue;
+    if (key.has_privileged_port || rules.allows_unprivileged_ports) {
+      add_export({root, rules});
+    } else {
+      add_refused_root(root);
     }
-    rules_.emplace(root, rules);
-    has_group_resolution_ |= rules.resolves_groups;
   }
   for (const auto& [path, root] : selected.roots_by_path) {
-    if (rules_.contains(root)) add_path(path, root);
+    if (find_rules(root) != nullptr) add_path(path, root);
   }
 }
 
@@ -53,11 +52,6 @@ void ExportView::add_path(const std::string& export_path, InodeId export_root) {
     handle = &directory.entries.try_emplace(name, FileHandle{.inode = id}).first->second;
   }
   *handle = {export_root, export_root};
-}
-
-const ExportRules* ExportView::find_rules(InodeId export_root) const {
-  const auto position = rules_.find(export_root);
-  return position == rules_.end() ? nullptr : &position->second;
 }
 
 const PseudoDirectory* ExportView::find_pseudo_directory(InodeId id) const {

@@ -2,10 +2,10 @@
 
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <string_view>
 
+#include "gateway/access/authorization.h"
 #include "nfs/file_handle.h"
 #include "topology/cluster_map.h"
 
@@ -29,32 +29,19 @@ struct ExportViewKey {
 
 // The exports that a peer may use, and the pseudo-directories that lead to them (RFC 8881, section
 // 7.3).
-class ExportView {
+class ExportView : public gateway::ExportSet {
  public:
   ExportView(const ClusterMap& map, std::string_view peer_address);
 
-  [[nodiscard]] bool is_empty() const { return rules_.empty(); }
-  [[nodiscard]] bool has_group_resolution() const { return has_group_resolution_; }
+  // This handle and those of the pseudo-directories' entries have HandleVersion::kPerExport.
   [[nodiscard]] const FileHandle& get_root() const { return root_; }
-  // True if the only export is that of the whole file system.
-  [[nodiscard]] bool has_only_root_export() const {
-    return rules_.size() == 1 && rules_.contains(kRootInode) && refused_roots_.empty();
-  }
-  // True also if the export refuses the peer's port, so that no outer export replaces it.
-  [[nodiscard]] bool is_export_root(InodeId directory) const {
-    return rules_.contains(directory) || refused_roots_.contains(directory);
-  }
-  // Both return nullptr for what the peer may not use.
-  [[nodiscard]] const ExportRules* find_rules(InodeId export_root) const;
+  // Returns nullptr if `id` leads to none of the peer's exports.
   [[nodiscard]] const PseudoDirectory* find_pseudo_directory(InodeId id) const;
 
  private:
   void add_path(const std::string& export_path, InodeId export_root);
 
   FileHandle root_;
-  bool has_group_resolution_ = false;
-  std::map<InodeId, ExportRules> rules_;
-  std::set<InodeId> refused_roots_;
   std::map<InodeId, PseudoDirectory> pseudo_directories_;
 };
 

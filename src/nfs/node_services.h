@@ -2,10 +2,11 @@
 
 #include <atomic>
 
+#include "gateway/access/group_resolver.h"
 #include "nfs/back_channels.h"
-#include "nfs/group_resolver.h"
 #include "nfs/listing_table.h"
 #include "nfs/mutation_timeouts.h"
+#include "nfs/open_export_cache.h"
 #include "nfs/owner_names.h"
 #include "nfs/slot_epochs.h"
 #include "runtime/process.h"
@@ -16,15 +17,16 @@ namespace reelfs::nfs {
 struct NodeServices {
   static constexpr size_t kNameServiceThreadCount = 2;
 
-  NodeServices(Process& process, GroupLookup lookup, OwnerLookup owner_lookup)
+  NodeServices(Process& process, gateway::GroupLookup lookup, OwnerLookup owner_lookup)
       : name_service_pool(process.create_worker_pool("groups", kNameServiceThreadCount)),
         look_up_groups(std::move(lookup)),
         look_up_owner(std::move(owner_lookup)) {}
 
   WorkerPool& name_service_pool;
-  const GroupLookup look_up_groups;
+  const gateway::GroupLookup look_up_groups;
   const OwnerLookup look_up_owner;
   ListingTable listings;
+  OpenExportCache open_exports;
   BackChannelDirectory back_channels;
   SlotEpochDirectory slot_epochs;
   RaisedTimeouts raised_timeouts;

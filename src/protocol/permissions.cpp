@@ -3,6 +3,21 @@
 #include <algorithm>
 
 namespace reelfs {
+namespace {
+
+// The access mask of each class of users.
+struct ClassRights {
+  unsigned owner = 0;
+  unsigned group = 0;
+  unsigned others = 0;
+};
+
+ClassRights get_class_rights(const Permissions& permissions) {
+  const unsigned mode = permissions.mode;
+  return {(mode & S_IRWXU) >> 6, (mode & S_IRWXG) >> 3, mode & S_IRWXO};
+}
+
+}  // namespace
 
 bool is_group_member(const Credentials& credentials, GroupId group) {
   return credentials.group == group || std::ranges::find(credentials.supplementary_groups, group) !=
@@ -15,15 +30,15 @@ bool has_owner_rights(const Credentials& credentials, UserId owner) {
 
 Status check_access(const Credentials& credentials, const Permissions& permissions, FileType type,
                     uint8_t access_mask) {
-  unsigned granted_mask = permissions.mode;
+  const ClassRights rights = get_class_rights(permissions);
+  unsigned granted_mask = rights.others;
   if (credentials.user == kRootUser) {
-    const bool is_executable =
-        type == FileType::kDirectory || (permissions.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
-    granted_mask = kAccessRead | kAccessWrite | (is_executable ? kAccessExecute : 0);
+    granted_mask = kAccessRead | kAccessWrite | rights.owner | rights.group | rights.others;
+    if (type == FileType::kDirectory) granted_mask |= kAccessExecute;
   } else if (credentials.user == permissions.user) {
-    granted_mask >>= 6;
+    granted_mask = rights.owner;
   } else if (is_group_member(credentials, permissions.group)) {
-    granted_mask >>= 3;
+    granted_mask = rights.group;
   }
   if ((access_mask & ~granted_mask & S_IRWXO) != 0) return make_error(ErrorCode::kAccessDenied);
   return {};
@@ -31,9 +46,24 @@ Status check_access(const Credentials& credentials, const Permissions& permissio
 
 bool depends_on_groups(const Credentials& credentials, const Permissions& permissions,
                        uint8_t access_mask) {
+  const ClassRights rights = get_class_rights(permissions);
   return !has_owner_rights(credentials, permissions.user) &&
          !is_group_member(credentials, permissions.group) &&
-         ((permissions.mode ^ (permissions.mode >> 3)) & access_mask) != 0;
+         ((rights.group ^ rights.others) & access_mask) != 0;
+}
+
+bool is_granted_to_everyone(const Permissions& permissions, uint8_t access_mask) {
+  const ClassRights rights = get_class_rights(permissions);
+  return (rights.owner & rights.group & rights.others & access_mask) == access_mask;
+}
+
+bool is_private_to_owner(const Permissions& permissions) {
+  const ClassRights rights = get_class_rights(permissions);
+  return (rights.group | rights.others) == 0;
+}
+
+bool is_affected_by_squashing(const Credentials& credentials) {
+  return credentials.user == kRootUser || is_group_member(credentials, GroupId());
 }
 
 void squash_root(Credentials& credentials) {

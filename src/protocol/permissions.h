@@ -1,4 +1,4 @@
-// POSIX permission checks.
+// POSIX permission checks. No other code derives a right from the bits of a mode.
 #pragma once
 
 #include <sys/stat.h>
@@ -42,6 +42,12 @@ Status check_access(const Credentials& credentials, const Permissions& permissio
 // True if check_access could give another result with more supplementary groups.
 [[nodiscard]] bool depends_on_groups(const Credentials& credentials, const Permissions& permissions,
                                      uint8_t access_mask);
+// True if check_access succeeds for any credentials.
+[[nodiscard]] bool is_granted_to_everyone(const Permissions& permissions, uint8_t access_mask);
+// True if check_access grants nothing except to the owner and to root.
+[[nodiscard]] bool is_private_to_owner(const Permissions& permissions);
+// True if squash_root changes `credentials`.
+[[nodiscard]] bool is_affected_by_squashing(const Credentials& credentials);
 // Replaces user and group 0 by kAnonymousId.
 void squash_root(Credentials& credentials);
 // Accepts any 1 to 255 bytes without '/' and NUL, other than "." and "..".

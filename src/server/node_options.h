@@ -8,8 +8,8 @@
 #include "chunk/options.h"
 #include "controller/options.h"
 #include "failover/options.h"
+#include "gateway/access/group_resolver.h"
 #include "metadata/options.h"
-#include "nfs/group_resolver.h"
 #include "nfs/owner_names.h"
 #include "rpc/endpoint.h"
 #include "runtime/process_memory.h"
@@ -58,7 +58,7 @@ struct NodeOptions {
   // Where the node listens for NFS clients. Unless it is empty, create_record_network is required.
   std::vector<std::string> nfs_addresses;
   std::function<std::unique_ptr<RecordNetwork>()> create_record_network;
-  nfs::GroupLookup look_up_groups = nfs::look_up_system_groups;
+  gateway::GroupLookup look_up_groups = gateway::look_up_system_groups;
   nfs::OwnerLookup look_up_owner = nfs::look_up_system_owner;
   failover::Options failover;
 };

@@ -26,14 +26,6 @@ tl::unexpected<Error> make_network_error(std::string_view text, std::string_view
   return make_error(ErrorCode::kInvalidArgument, "network \"{}\" {}", text, cause);
 }
 
-template <typename Rules>
-void restrict_rules(Rules& rules, const Export& entry) {
-  rules.is_read_only |= entry.is_read_only;
-  rules.squashes_root |= entry.squashes_root;
-  rules.allows_unprivileged_ports &= entry.allows_unprivileged_ports;
-  rules.resolves_groups |= entry.resolves_groups;
-}
-
 // Returns the prefix length of the most specific network of `entry` that contains `inner`.
 std::optional<uint8_t> find_prefix_length(const Export& entry, const IpNetwork& inner) {
   std::optional<uint8_t> prefix_length;
@@ -204,8 +196,6 @@ std::vector<ExportMatch> match_exports(const std::vector<Export>& exports,
 // first of them decides the root.
 SelectedExports select_exports(const std::vector<Export>& exports,
                                std::vector<ExportMatch> matches) {
-  constexpr ExportRules kUnrestrictedRules{
-      .is_read_only = false, .squashes_root = false, .allows_unprivileged_ports = true};
   std::ranges::sort(matches, {}, [](const ExportMatch& match) {
     return std::pair(-match.prefix_length, match.export_index);
   });

@@ -59,6 +59,17 @@ struct ExportRules {
   friend bool operator==(const ExportRules&, const ExportRules&) = default;
 };
 
+inline constexpr ExportRules kUnrestrictedRules{
+    .is_read_only = false, .squashes_root = false, .allows_unprivileged_ports = true};
+
+// Each argument is an Export or an ExportRules.
+void restrict_rules(auto& rules, const auto& restrictions) {
+  rules.is_read_only |= restrictions.is_read_only;
+  rules.squashes_root |= restrictions.squashes_root;
+  rules.allows_unprivileged_ports &= restrictions.allows_unprivileged_ports;
+  rules.resolves_groups |= restrictions.resolves_groups;
+}
+
 // An export that has a network with a given client.
 struct ExportMatch {
   uint32_t export_index = 0;

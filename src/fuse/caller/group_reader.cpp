@@ -18,7 +18,7 @@ Result<std::vector<GroupId>> GroupReader::read_groups(pid_t thread_id) {
   return parse_status_groups(status_files_.read_file(thread_id));
 }
 
-Task<Result<std::vector<GroupId>>> resolve_user_groups(nfs::GroupResolver& name_service,
+Task<Result<std::vector<GroupId>>> resolve_user_groups(gateway::GroupResolver& name_service,
                                                        UserId user) {
   const TimePoint deadline = get_loop().get_time() + kNameServiceTimeout;
   while (true) {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "fuse/caller/thread_file_reader.h"
-#include "nfs/group_resolver.h"
+#include "gateway/access/group_resolver.h"
 #include "protocol/types.h"
 
 namespace reelfs::fuse {
@@ -24,7 +24,7 @@ class GroupReader {
 
 // Returns the groups that the name service has for `user`. Fails with kIoError if that does not
 // answer.
-Task<Result<std::vector<GroupId>>> resolve_user_groups(nfs::GroupResolver& name_service,
+Task<Result<std::vector<GroupId>>> resolve_user_groups(gateway::GroupResolver& name_service,
                                                        UserId user);
 
 // Returns the groups in the text of /proc/<id>/status. Fails with kInvalidArgument if there are

@@ -1,17 +1,10 @@
 #pragma once
 
-#include <sys/stat.h>
-
 #include <optional>
 
 #include "protocol/permissions.h"
 
 namespace reelfs::fuse {
-
-constexpr bool is_world_searchable(uint16_t mode) {
-  constexpr uint16_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
-  return (mode & kSearchBits) == kSearchBits;
-}
 
 // Counts the changes of a node's permissions that the mount has seen.
 using PermissionVersion = StrongId<struct PermissionVersionTag, uint32_t>;

@@ -45,17 +45,15 @@ Result<ClientAccess> ClientAccess::create_access(const ClusterMap& map,
                       "credential '{}' is for {}, which is not exported to {}", identity.name,
                       identity.export_path, peer_address);
   }
-  ClientAccess access = create_for_root(map, identity, root->second);
-  const ExportRules& rules = selected.rules_by_root.at(root->second);
-  access.is_read_only_ = rules.is_read_only;
-  access.squashes_root_ = rules.squashes_root;
-  return access;
+  return create_for_root(map, identity, root->second, selected.rules_by_root.at(root->second));
 }
 
 ClientAccess ClientAccess::create_for_root(const ClusterMap& map, const PeerIdentity& identity,
-                                           InodeId root) {
+                                           InodeId root, const ExportRules& rules) {
   ClientAccess access;
   access.root_ = root;
+  access.exports_.add_export({root, rules});
+  access.authorization_ = access.exports_.authorize_root(root);
   access.inode_key_ = derive_key(map, "inode", std::to_string(access.root_.value));
   access.session_key_ = derive_key(map, "session", identity.name);
   access.listing_key_ = derive_key(map, "listing", identity.name);
@@ -65,7 +63,7 @@ ClientAccess ClientAccess::create_for_root(const ClusterMap& map, const PeerIden
 
 void ClientAccess::convert_response(CreateSessionResponse& response) const {
   response.capability = compute_capability(session_key_, response.session.value);
-  response.squashes_root = squashes_root_;
+  response.squashes_root = squashes_root();
 }
 
 void ClientAccess::convert_response(RecallBatch& recalls) const {

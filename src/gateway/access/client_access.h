@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "gateway/access/authorization.h"
 #include "protocol/capabilities.h"
 #include "protocol/data_operations.h"
 #include "protocol/lease_operations.h"
@@ -18,9 +19,10 @@ class ClientAccess {
   static Result<ClientAccess> create_access(const ClusterMap& map, const PeerIdentity& identity,
                                             const std::string& peer_address);
 
-  // Returns the view of a client whose export has the root `root`.
+  // Returns the view of a client whose export has the root `root`, and `rules`.
   static ClientAccess create_for_root(const ClusterMap& map, const PeerIdentity& identity,
-                                      InodeId root);
+                                      InodeId root,
+                                      const ExportRules& rules = {.is_read_only = false});
 
   // Checks `request`, and converts it from the client's view to that of the cluster.
   template <typename Request>
@@ -28,8 +30,7 @@ class ClientAccess {
   // Fails with kReadOnly if the export does not allow `request`.
   template <typename Request>
   Status check_write_access(const Request& request) const {
-    return is_read_only_ && needs_write_access(request) ? make_error(ErrorCode::kReadOnly)
-                                                        : Status();
+    return needs_write_access(request) ? authorization_.check_writable(kRootInode) : Status();
   }
   // False if `request` names kRootInode with the capability of another export root.
   template <typename Request>
@@ -47,7 +48,11 @@ class ClientAccess {
   [[nodiscard]] Capability compute_listing_capability(InodeId directory) const;
 
   [[nodiscard]] InodeId get_export_root() const { return root_; }
-  [[nodiscard]] bool squashes_root() const { return squashes_root_; }
+  // Has only the client's own export, because those of subdirectories do not apply to it.
+  [[nodiscard]] const ExportSet& get_exports() const { return exports_; }
+  [[nodiscard]] bool squashes_root() const {
+    return !authorization_.has_rights({.allows_root = true});
+  }
   [[nodiscard]] bool is_confined() const { return root_ != kRootInode; }
 
  private:
@@ -70,8 +75,9 @@ class ClientAccess {
   static Status check_limits(const Request& request);
 
   InodeId root_ = kRootInode;
-  bool is_read_only_ = false;
-  bool squashes_root_ = true;
+  ExportSet exports_;
+  // That of every inode in the export.
+  Authorization authorization_;
   HashKey inode_key_{};
   HashKey session_key_{};
   HashKey listing_key_{};
@@ -95,7 +101,9 @@ Status ClientAccess::admit_request(Request& request) const {
   if constexpr (Mutation<Request>) RETURN_IF_ERROR(admit_request_id(request.id, Request::kMethod));
   RETURN_IF_ERROR(check_write_access(request));
   if constexpr (requires { request.credentials; }) {
-    if (squashes_root_) squash_root(request.credentials);
+    // A mount sends all groups of its caller, so none are resolved.
+    request.credentials =
+        authorization_.map_credentials(std::move(request.credentials), {}, Mutation<Request>);
   }
   if constexpr (std::is_same_v<Request, ReadDirectoryRequest>) apply_listing_capability(request);
   if constexpr (requires { request.holder; }) {

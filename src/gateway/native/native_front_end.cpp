@@ -91,23 +91,27 @@ auto start_request(Gateway& gateway, RenewLeaseRequest request, const ClientAcce
   return gateway.renew_lease(request, std::move(send_recalls));
 }
 
-Task<Result<Attributes>> read_exported_parent(Gateway& gateway, InodeId inode,
-                                              InodeId export_root) {
-  const auto read_attributes = [&gateway](InodeId directory) {
-    return gateway.execute_request(GetAttributesRequest{directory});
-  };
-  CO_ASSIGN_OR_RETURN(const Attributes child, co_await read_attributes(inode));
+ExportSet get_peer_exports(const ClientAccess* access) {
+  if (access != nullptr) return access->get_exports();
+  ExportSet exports;
+  exports.add_export({kRootInode, kUnrestrictedRules});
+  return exports;
+}
+
+Task<Result<Attributes>> read_exported_parent(Gateway& gateway, InodeId inode, ExportSet exports) {
+  CO_ASSIGN_OR_RETURN(const Attributes child,
+                      co_await gateway.execute_request(GetAttributesRequest{inode}));
   if (child.type != FileType::kDirectory) co_return make_error(ErrorCode::kNotDirectory);
-  CO_ASSIGN_OR_RETURN(const bool is_exported,
-                      co_await is_inside_export(child.parent, export_root, read_attributes));
-  if (!is_exported) co_return make_error(ErrorCode::kStaleInode);
-  co_return co_await read_attributes(child.parent);
+  const Result<Authorization> authorization =
+      co_await gateway.get_authorizer().authorize_directory(exports, child.parent);
+  if (!has_error(authorization, ErrorCode::kNotDirectory)) CO_RETURN_IF_ERROR(authorization);
+  if (!authorization || authorization->is_empty()) co_return make_error(ErrorCode::kStaleInode);
+  co_return co_await gateway.execute_request(GetAttributesRequest{child.parent});
 }
 
 auto start_request(Gateway& gateway, GetParentRequest request, const ClientAccess* access,
                    rpc::CallContext /*call*/) {
-  return read_exported_parent(gateway, request.inode,
-                              access != nullptr ? access->get_export_root() : kRootInode);
+  return read_exported_parent(gateway, request.inode, get_peer_exports(access));
 }
 
 Task<Result<OpenDirectoryResponse>> open_directory(Gateway& gateway, OpenDirectoryRequest request,
@@ -176,9 +180,8 @@ template <Mutation Request>
 Task<Status> record_refusal(Gateway& gateway, Request& request, Error error) {
   // With a false hint, the request could run at a shard that lacks its record.
   request.id.prior_owner.reset();
-  CO_RETURN_IF_ERROR(co_await gateway.execute_request(metadata::RefuseRequest{
-      request.id, metadata::get_mutation_target(request), std::move(error)}));
-  co_return Status();
+  return gateway.get_authorizer().record_refusal(
+      {request.id, metadata::get_mutation_target(request), std::move(error)});
 }
 
 // The export may have allowed another copy of `request`, so its record decides the reply.
@@ -200,23 +203,69 @@ Task<Result<Response>> refuse_mutation(const ShardRouter& router, Gateway& gatew
   co_return co_await replay;
 }
 
-// Fails if a directory of the admitted `request` has been moved out of the export. A snapshot is
-// checked when it is entered.
+// The requests that read the content of a directory, or change one.
 template <typename Request>
-Task<Status> check_directories_are_exported(Gateway& gateway, const Request& request,
-                                            InodeId export_root) {
-  std::vector<InodeId> inodes;
-  visit_request_inodes(request, [&](InodeId inode, Capability /*capability*/) {
-    if (std::ranges::count(inodes, inode) == 0) inodes.push_back(inode);
+concept DirectoryRequest = requires(Request request) { get_operation(request).entry; } ||
+                           requires(Request request) { get_operation(request).directory; } ||
+                           std::is_same_v<Request, SetAttributesRequest> ||
+                           std::is_same_v<Request, GetExtendedAttributeRequest> ||
+                           std::is_same_v<Request, ListExtendedAttributesRequest> ||
+                           std::is_same_v<Request, SetExtendedAttributeRequest>;
+
+// The requests that can give access to the content of a file without an open token.
+template <typename Request>
+concept FileRequest = std::is_same_v<Request, OpenRequest> ||
+                      std::is_same_v<Request, LinkRequest> || requires(Request request) {
+                        request.token;
+                        request.credentials;
+                      };
+
+// Returns the field with the file whose links must be in the export. An open token keeps its
+// rights. The requests for the attributes and locks of an open file have none, so they need only
+// the capability.
+template <typename Request>
+const InodeId* find_unopened_file([[maybe_unused]] const Request& request) {
+  if constexpr (std::is_same_v<Request, SetAttributesRequest>) {
+    if (!request.size) return nullptr;
+  }
+  if constexpr (requires { request.token; }) {
+    if (request.token) return nullptr;
+  }
+  if constexpr (FileRequest<Request>) return &request.inode;
+  return nullptr;
+}
+
+// The shard answers for a removed inode. A snapshot is checked when it is entered.
+Task<Status> check_inode_is_exported(Authorizer& authorizer, const ClientAccess& access,
+                                     InodeId inode, bool is_file) {
+  if (is_snapshot_inode(inode) && (is_file || !is_snapshot_directory(inode))) co_return Status();
+  const ExportSet& exports = access.get_exports();
+  Task<Result<Authorization>> search =
+      is_file ? authorizer.authorize_file(exports, inode, {}, access.get_export_root())
+              : authorizer.authorize_directory(exports, inode);
+  const Result<Authorization> authorization = co_await search;
+  if (has_error(authorization, is_file ? ErrorCode::kStaleInode : ErrorCode::kNotDirectory))
+    co_return Status();
+  CO_RETURN_IF_ERROR(authorization);
+  if (!authorization->is_empty()) co_return Status();
+  co_return make_error(ErrorCode::kStaleInode, "inode {} has left the export", inode);
+}
+
+// Fails if an inode of the admitted `request` has been moved out of the export.
+template <typename Request>
+Task<Status> check_inodes_are_exported(Gateway& gateway, const Request& request,
+                                       const ClientAccess& access) {
+  if constexpr (requires { request.token; }) {
+    if (request.token) co_return Status();
+  }
+  // With each inode, whether it is checked as a file.
+  std::set<std::pair<InodeId, bool>> inodes;
+  visit_request_inodes(request, [&](const InodeId& inode, Capability /*capability*/) {
+    inodes.emplace(inode, &inode == find_unopened_file(request));
   });
-  for (const InodeId inode : inodes) {
-    if (is_snapshot_inode(inode) && !is_snapshot_directory(inode)) continue;
-    const auto root = co_await gateway.get_ancestor_finder().find_ancestor(
-        inode, [export_root](InodeId ancestor) { return ancestor == export_root; });
-    if (has_error(root, ErrorCode::kNotDirectory)) continue;
-    CO_RETURN_IF_ERROR(root);
-    if (!*root)
-      co_return make_error(ErrorCode::kStaleInode, "directory {} has left the export", inode);
+  for (const auto& [inode, is_file] : inodes) {
+    CO_RETURN_IF_ERROR(
+        co_await check_inode_is_exported(gateway.get_authorizer(), access, inode, is_file));
   }
   co_return Status();
 }
@@ -243,20 +292,10 @@ Task<Result<Response>> execute_admitted_request(Gateway& gateway, Request&& requ
   return convert_response(*access, std::move(task));
 }
 
-// The requests that read the content of a directory, or change one.
-template <typename Request>
-concept DirectoryRequest = requires(Request request) { get_operation(request).entry; } ||
-                           requires(Request request) { get_operation(request).directory; } ||
-                           std::is_same_v<Request, SetAttributesRequest> ||
-                           std::is_same_v<Request, GetExtendedAttributeRequest> ||
-                           std::is_same_v<Request, ListExtendedAttributesRequest> ||
-                           std::is_same_v<Request, SetExtendedAttributeRequest>;
-
-template <DirectoryRequest Request, typename Response = typename Request::Response>
+template <typename Request, typename Response = typename Request::Response>
 Task<Result<Response>> execute_inside_export(Gateway& gateway, Request request, ClientAccess access,
                                              rpc::CallContext call) {
-  Status status =
-      co_await check_directories_are_exported(gateway, request, access.get_export_root());
+  Status status = co_await check_inodes_are_exported(gateway, request, access);
   if constexpr (Mutation<Request>) {
     if (has_error(status, ErrorCode::kStaleInode))
       status = co_await record_refusal(gateway, request, status.error());
@@ -301,8 +340,9 @@ Task<Result<Response>> admit_and_execute(const ShardRouter& router, Gateway& gat
   if (Status status = access->admit_request(request); !status) {
     return return_error<Response>(std::move(status.error()));
   }
-  if constexpr (DirectoryRequest<Request>) {
-    if (access->is_confined())
+  if constexpr (DirectoryRequest<Request> || FileRequest<Request>) {
+    if (access->is_confined() &&
+        (DirectoryRequest<Request> || find_unopened_file(request) != nullptr))
       return execute_inside_export(gateway, std::forward<Request>(request), *access, call);
   }
   return execute_admitted_request(gateway, std::forward<Request>(request), &*access, call);

@@ -47,6 +47,8 @@ struct FileStates {
   Result<CloseOpenResponse> close_open(const NfsStateId& state);
   // Returns the share access of an open, or of the open of a lock state.
   [[nodiscard]] Result<uint32_t> get_share_access(const NfsStateId& state) const;
+  // See ListOpensRequest.
+  [[nodiscard]] std::vector<OpenState> list_opens(std::optional<uint32_t> state_number) const;
   [[nodiscard]] Result<LockTarget> prepare_lock(const PrepareLockRequest& request) const;
   Result<NfsStateId> record_lock(const RecordLockRequest& request);
   Result<file::LockList> undo_lock(const UndoLockRequest& request);

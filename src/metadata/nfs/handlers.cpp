@@ -32,7 +32,7 @@ void register_handlers(MetadataService& service) {
                           CheckShareRequest, ResolveShareCheckRequest, ReleaseShareRequest,
                           DowngradeOpenRequest, CloseOpenRequest, CheckStatesRequest,
                           PrepareLockRequest, RecordLockRequest, UndoLockRequest, FreeStateRequest,
-                          FindHeldInodesRequest, HasOpenRequest>(service);
+                          FindHeldInodesRequest, HasOpenRequest, ListOpensRequest>(service);
   register_table_handlers<&LeaderState::get_pending_mutations, AttachConnectionRequest,
                           AnnounceMutationRequest>(service);
   service.register_handler(&record_first_result);

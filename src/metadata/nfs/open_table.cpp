@@ -241,6 +241,15 @@ Task<Result<std::vector<InodeId>>> OpenTable::handle_request(FindHeldInodesReque
       });
 }
 
+Task<Result<std::vector<OpenState>>> OpenTable::handle_request(ListOpensRequest request) {
+  return leader_.get_leadership().execute_step(
+      [this, request](storage::View& view) -> Result<std::vector<OpenState>> {
+        if (!registry_.is_session_live(view, request.client))
+          return make_error(ErrorCode::kSessionExpired);
+        return load_states(view, {request.inode, request.client}).list_opens(request.state_number);
+      });
+}
+
 Task<Result<bool>> OpenTable::handle_request(HasOpenRequest request) {
   return leader_.get_leadership().execute_step([request](storage::View& view) -> Result<bool> {
     const auto states = view.get_row<FileStates>(make_states_key(request.inode, request.client));

@@ -43,7 +43,7 @@ Task<Result<InodeId>> find_lost_and_found(Planner& planner) {
     if (!target || target->type != FileType::kDirectory) continue;
     CO_ASSIGN_OR_RETURN(const InodeSnapshot directory, co_await planner.read_target(*target));
     const Permissions& permissions = directory.row.permissions;
-    if (permissions.user == kRootUser && (permissions.mode & (S_IRWXG | S_IRWXO)) == 0) {
+    if (permissions.user == kRootUser && is_private_to_owner(permissions)) {
       co_return target->inode;
     }
   }

@@ -105,19 +105,13 @@ Task<Result<FileSystemUsage>> read_usage_for(Compound& compound, Bitmap attribut
 
 Task<Status> execute_operation(Compound& compound, const AccessOperation& operation) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await compound.read_current_attributes());
-  const Credentials credentials = compound.get_credentials();
   const bool is_directory = attributes.type == FileType::kDirectory;
   AccessOperation::Response response;
   const auto evaluate_rights = [&](uint32_t rights, uint8_t access_mask) {
     rights &= operation.rights;
     response.supported_rights |= rights;
-    if (rights == 0 ||
-        ((access_mask & kAccessWrite) != 0 && !compound.check_export_is_writable())) {
-      return;
-    }
-    if (check_access(credentials, get_permissions(attributes), attributes.type, access_mask)) {
+    if (rights != 0 && compound.check_access(attributes, access_mask))
       response.granted_rights |= rights;
-    }
   };
   constexpr uint32_t kWriteRights = AccessOperation::kModify | AccessOperation::kExtend;
   evaluate_rights(AccessOperation::kRead, kAccessRead);

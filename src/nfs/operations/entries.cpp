@@ -58,10 +58,8 @@ Result<FileHandle> get_source_handle(Compound& compound) {
   const FileHandle& source = compound.saved_file->handle;
   if (source.is_pseudo_directory() != compound.current_file->handle.is_pseudo_directory())
     return make_error(NfsStatus::kCrossDevice);
-  const bool keeps_handle = source.type != FileType::kDirectory &&
-                            !compound.saved_file->has_link_directory &&
-                            source.export_root == compound.current_file->handle.export_root;
-  if (!keeps_handle && compound.saved_file->covering_root != compound.current_file->covering_root)
+  if (!source.is_pseudo_directory() &&
+      !compound.saved_file->authorization.has_root(compound.get_export_root()))
     compound.defer_refusal(make_error(NfsStatus::kCrossDevice));
   return source;
 }

@@ -127,7 +127,7 @@ Task<Result<ReadDirectoryResponse>> read_page(Compound& compound, FileHandle dir
     Task<Result<ReadDirectoryResponse>> listing =
         is_snapshot_directory(directory.inode)
             ? compound.call_gateway(gateway::ConfinedRequest<ReadDirectoryRequest>{
-                  request, compound.current_file->covering_root})
+                  request, compound.get_export_root()})
             : compound.call_gateway(request);
     CO_ASSIGN_OR_RETURN(ReadDirectoryResponse page, co_await listing);
     if (!page.entries.empty()) request.cookie = page.entries.back().cookie;

@@ -80,6 +80,10 @@ class OpenExecution {
     file.state = state;
     // The lookup of a resent request may have entered an export that has taken the name since.
     file.handle.export_root = start.export_root;
+    CO_RETURN_IF_ERROR(co_await compound_.add_open_rights(added.open, file.authorization));
+    if (const auto& roots = added.open.authorizing_roots; !roots.empty())
+      compound_.get_services().node.open_exports.store_root(compound_.get_client(), state,
+                                                            roots.back());
     if (found && found->inode == state.inode) file.attributes = *found;
     // No clock can rule out a reclamation since find_file, because it may have been stopped.
     if (!is_snapshot_inode(state.inode)) CO_RETURN_IF_ERROR(co_await retain_inode(state));
@@ -206,16 +210,11 @@ class OpenExecution {
 
   // To execute a file, a client opens it for reading.
   [[nodiscard]] Status check_permissions(const Attributes& attributes) const {
-    const Credentials credentials = compound_.get_credentials();
-    const auto check_mask = [&](uint8_t access_mask) {
-      return check_access(credentials, get_permissions(attributes), attributes.type, access_mask);
-    };
-    if ((mode_.access & kNfsShareWrite) != 0 || changes_.size) {
-      RETURN_IF_ERROR(compound_.check_export_is_writable());
-      RETURN_IF_ERROR(check_mask(kAccessWrite));
-    }
-    if ((mode_.access & kNfsShareRead) == 0 || check_mask(kAccessExecute)) return {};
-    return check_mask(kAccessRead);
+    if ((mode_.access & kNfsShareWrite) != 0 || changes_.size)
+      RETURN_IF_ERROR(compound_.check_access(attributes, kAccessWrite));
+    if ((mode_.access & kNfsShareRead) == 0 || compound_.check_access(attributes, kAccessExecute))
+      return {};
+    return compound_.check_access(attributes, kAccessRead);
   }
 
   Task<ChangeInfo> describe_change(InodeId directory) {
@@ -231,6 +230,11 @@ class OpenExecution {
       home::AddOpenRequest request{id, found->inode,
                                    hash_state_owner(compound_.get_map(), operation_.owner), mode_};
       request.export_root = export_root;
+      if (export_root == kAnyExportRoot && !compound_.current_file->authorization.is_empty()) {
+        const bool is_change = (mode_.access & kNfsShareWrite) != 0;
+        request.authorizing_root =
+            compound_.current_file->authorization.select_grant(is_change).root;
+      }
       co_return co_await compound_.call_home(request);
     }
     if (is_transient(found.error().code) || (!compound_.may_be_resend() && !changes_.size)) {

@@ -36,8 +36,7 @@ Task<Status> execute_operation(Compound& compound, const SeekOperation& operatio
   CO_RETURN_IF_ERROR(co_await authorize_state(compound, operation.state, kNfsShareRead));
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await compound.read_current_attributes());
   if (operation.state == kAnonymousStateId || operation.state == kBypassStateId) {
-    CO_RETURN_IF_ERROR(check_access(compound.get_credentials(), get_permissions(attributes),
-                                    file.type, kAccessRead));
+    CO_RETURN_IF_ERROR(compound.check_access(attributes, kAccessRead));
   }
   CO_ASSIGN_OR_RETURN(
       const uint64_t offset,

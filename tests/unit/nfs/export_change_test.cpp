@@ -1,94 +1,26 @@
 // Changes of the exports, and of the directories in them, while a client holds handles.
+#include "unit/nfs/export_change_test.h"
+
 #include <gtest/gtest-spi.h>
 
-#include "admin/exports.h"
 #include "admin/snapshots.h"
-#include "unit/nfs/nfs_test.h"
 
 namespace reelfs::nfs {
 namespace {
 
-// The directories /show/final/shot, of which /show is exported read-write.
-class NfsExportChange : public NfsTest {
+class NfsExportChange : public NfsExportFixture, public testing::WithParamInterface<HandleVersion> {
  protected:
-  void SetUp() override {
-    NfsTest::SetUp();
-    show_ = native_.create_directory(kRootInode, "show");
-    final_ = native_.create_directory(show_, "final");
-    shot_ = native_.create_directory(final_, "shot");
-    set_export("/show", /*is_read_only=*/false);
-    farm_.connect_to(NodeId(1));
-    farm_.start_session();
-  }
-
-  void set_export(std::string path, bool is_read_only, const char* network = "10.0.0.0/8") {
-    ASSERT_TRUE(is_ok(simulator_.run_task(admin::add_export(
-        cluster_.get_admin_connection(),
-        {std::move(path), {}, {parse_ip_network(network).value()}, is_read_only, false}))));
-  }
-  void set_group_resolving_export(std::string path) {
-    Export inner = make_loopback_export();
-    inner.path = std::move(path);
-    inner.networks = {parse_ip_network("10.0.0.0/8").value()};
-    inner.resolves_groups = true;
-    ASSERT_TRUE(
-        is_ok(simulator_.run_task(admin::add_export(cluster_.get_admin_connection(), inner))));
-  }
-  void remove_export(std::string path) {
-    ASSERT_TRUE(is_ok(simulator_.run_task(
-        admin::remove_export(cluster_.get_admin_connection(), std::move(path)))));
-  }
-  template <typename... Names>
-  std::string look_up_handle(Names... names) {
-    return std::string(
-        farm_
-            .run_compound(PutRootHandleOperation(), LookupOperation{names}..., GetHandleOperation())
-            .get_result());
-  }
-  std::string look_up_frame(std::string_view directory) {
-    const auto reply = farm_.run_compound(PutHandleOperation{directory}, LookupOperation{"frame"},
-                                          GetHandleOperation());
-    EXPECT_EQ(reply.status, NfsStatus::kOk);
-    return std::string(reply.get_result());
-  }
-  NfsStatus create_file(std::string_view directory) {
-    return farm_.run_compound(PutHandleOperation{directory}, NfsClient::make_open("new")).status;
-  }
-  OpenedFile open_frame(std::string_view directory) {
-    const auto reply = farm_.run_compound(PutHandleOperation{directory},
-                                          NfsClient::make_open("frame"), GetHandleOperation());
-    EXPECT_EQ(reply.status, NfsStatus::kOk);
-    return {std::string(reply.get_result()), reply.get_result<1>().state};
-  }
-  NfsStatus write_file(std::string_view file) {
-    return farm_.run_compound(PutHandleOperation{file}, WriteOperation()).status;
-  }
-
-  NfsStatus link_file(std::string_view file, std::string_view directory) {
-    return farm_
-        .run_compound(PutHandleOperation{file}, SaveHandleOperation(),
-                      PutHandleOperation{directory}, LinkOperation{"link"})
-        .status;
-  }
-
-  // Moves "frame" back and forth between two directories.
-  Task<Status> move_frame_repeatedly(int rename_count) {
-    EntryName source{shot_, "frame"};
-    EntryName destination{final_, "frame"};
-    for (int index = 0; index < rename_count; ++index) {
-      EXPECT_TRUE(is_ok(co_await session_.rename_entry({}, source, destination)));
-      std::swap(source, destination);
-    }
-    co_return Status();
-  }
-
-  InodeId show_;
-  InodeId final_;
-  InodeId shot_;
-  NfsClient farm_{cluster_, "10.0.0.1"};
+  NfsExportChange() { handle_version_ = GetParam(); }
 };
 
-TEST_F(NfsExportChange, SecondPathOfARenamedDirectoryRestrictsIt) {
+INSTANTIATE_TEST_SUITE_P(, NfsExportChange,
+                         testing::Values(HandleVersion::kPerExport, HandleVersion::kPerInode),
+                         [](const auto& test) {
+                           return test.param == HandleVersion::kPerExport ? "PerExport"
+                                                                          : "PerInode";
+                         });
+
+TEST_P(NfsExportChange, SecondPathOfARenamedDirectoryRestrictsIt) {
   rename_natively({kRootInode, "show"}, {kRootInode, "archive"});
   set_export("/archive", /*is_read_only=*/true);
   EXPECT_EQ(create_file(look_up_handle("archive")), NfsStatus::kReadOnly);
@@ -99,7 +31,7 @@ TEST_F(NfsExportChange, SecondPathOfARenamedDirectoryRestrictsIt) {
   EXPECT_EQ(create_file(look_up_handle("archive")), NfsStatus::kReadOnly);
 }
 
-TEST_F(NfsExportChange, NewInnerExportAppliesToEarlierDirectoryHandles) {
+TEST_P(NfsExportChange, NewInnerExportAppliesToEarlierDirectoryHandles) {
   native_.create_file(shot_, "frame");
   const std::string final_handle = look_up_handle("show", "final");
   const std::string shot = look_up_handle("show", "final", "shot");
@@ -115,7 +47,7 @@ TEST_F(NfsExportChange, NewInnerExportAppliesToEarlierDirectoryHandles) {
 }
 
 // Linux keeps the handle from a lookup without an open, and has a separate size for each handle.
-TEST_F(NfsExportChange, FileHandleDependsOnlyOnTheDirectoryHandle) {
+TEST_P(NfsExportChange, FileHandleDependsOnlyOnTheDirectoryHandle) {
   native_.create_file(shot_, "frame");
   const InodeId other = native_.create_directory(kRootInode, "other");
   set_export("/other", /*is_read_only=*/false);
@@ -130,19 +62,8 @@ TEST_F(NfsExportChange, FileHandleDependsOnlyOnTheDirectoryHandle) {
   EXPECT_EQ(open_frame(shot).handle, frame);
 }
 
-// Otherwise OPEN would create or truncate a file, and return a handle that refuses every WRITE.
-TEST_F(NfsExportChange, DirectoryHandleAllowsNoMoreThanTheHandlesOfItsFiles) {
-  const std::string shot = look_up_handle("show", "final", "shot");
-  set_export("/show/final", /*is_read_only=*/false);
-  set_export("/show", /*is_read_only=*/true);
-  EXPECT_EQ(create_file(shot), NfsStatus::kReadOnly);
-  remove_export("/show");
-  EXPECT_EQ(create_file(shot), NfsStatus::kStale);
-  EXPECT_EQ(create_file(look_up_handle("show", "final", "shot")), NfsStatus::kOk);
-}
-
 // Linux has one inode, with its own cache and open count, for each handle.
-TEST_F(NfsExportChange, FileKeepsItsHandleWhileItsRulesAreEqual) {
+TEST_P(NfsExportChange, FileKeepsItsHandleWhileItsRulesAreEqual) {
   const std::string outer_shot = look_up_handle("show", "final", "shot");
   const std::string outer_frame = open_frame(outer_shot).handle;
   set_export("/show/final", /*is_read_only=*/false);
@@ -162,7 +83,7 @@ TEST_F(NfsExportChange, FileKeepsItsHandleWhileItsRulesAreEqual) {
   EXPECT_EQ(open_frame(inner_shot).handle, inner_frame);
 }
 
-TEST_F(NfsExportChange, LaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport) {
+TEST_P(NfsExportChange, LaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport) {
   const std::string shot = look_up_handle("show", "final", "shot");
   set_export("/show/final", /*is_read_only=*/false);
   const std::string frame = open_frame(shot).handle;
@@ -174,7 +95,7 @@ TEST_F(NfsExportChange, LaterFileOfAnEarlierDirectoryHandleFollowsThePresentExpo
     EXPECT_EQ(write_file(handle), NfsStatus::kReadOnly);
 }
 
-TEST_F(NfsExportChange, OpenFileKeepsItsHandleAfterASecondChangeOfItsExport) {
+TEST_P(NfsExportChange, OpenFileKeepsItsHandleAfterASecondChangeOfItsExport) {
   const std::string shot = look_up_handle("show", "final", "shot");
   set_export("/show/final", /*is_read_only=*/false);
   const std::string frame = open_frame(shot).handle;
@@ -194,20 +115,16 @@ TEST_F(NfsExportChange, OpenFileKeepsItsHandleAfterASecondChangeOfItsExport) {
   check_handle();
 }
 
-TEST_F(NfsExportChange, OpenFileKeepsItsHandleWhileBothExportsAreWritable) {
+TEST_P(NfsExportChange, OpenFileKeepsItsHandleWhileBothExportsAreWritable) {
   const std::string shot = look_up_handle("show", "final", "shot");
   const std::string frame = open_frame(shot).handle;
-  const Export squashing{.path = "/show/final",
-                         .networks = {parse_ip_network("10.0.0.0/8").value()},
-                         .is_read_only = false};
-  ASSERT_TRUE(
-      is_ok(simulator_.run_task(admin::add_export(cluster_.get_admin_connection(), squashing))));
+  set_squashing_export("/show/final");
   EXPECT_EQ(look_up_frame(shot), frame);
   set_export("/show/final", /*is_read_only=*/true);
   EXPECT_EQ(write_file(look_up_frame(shot)), NfsStatus::kReadOnly);
 }
 
-TEST_F(NfsExportChange, FileCanBeLinkedInsideANewExportWithOtherRules) {
+TEST_P(NfsExportChange, FileCanBeLinkedInsideANewExportWithOtherRules) {
   const std::string shot = look_up_handle("show", "final", "shot");
   const std::string frame = open_frame(shot).handle;
   set_group_resolving_export("/show/final");
@@ -216,7 +133,7 @@ TEST_F(NfsExportChange, FileCanBeLinkedInsideANewExportWithOtherRules) {
   EXPECT_EQ(reply.status, NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, OpenFileKeepsItsHandleAfterItReturnsToAnExportWithOtherRules) {
+TEST_P(NfsExportChange, OpenFileKeepsItsHandleAfterItReturnsToAnExportWithOtherRules) {
   const std::string shot = look_up_handle("show", "final", "shot");
   set_group_resolving_export("/show/final");
   const std::string frame = open_frame(shot).handle;
@@ -263,7 +180,7 @@ TEST_F(NfsUpgradeTest, EarlierFileFollowsItsPresentExportFromItsNextRename) {
             NfsStatus::kReadOnly);
 }
 
-TEST_F(NfsExportChange, SnapshotCanBeExported) {
+TEST_P(NfsExportChange, SnapshotCanBeExported) {
   native_.create_file(shot_, "frame");
   ASSERT_TRUE(
       is_ok(simulator_.run_task(admin::create_snapshot(cluster_.get_admin_connection(), "daily"))));
@@ -287,7 +204,7 @@ TEST_F(NfsExportChange, SnapshotCanBeExported) {
       ErrorCode::kInvalidArgument));
 }
 
-TEST_F(NfsExportChange, ExportOfADeletedSnapshotDoesNotServeALaterOneWithItsTag) {
+TEST_P(NfsExportChange, ExportOfADeletedSnapshotDoesNotServeALaterOneWithItsTag) {
   admin::ClusterConnection& connection = cluster_.get_admin_connection();
   const auto create_snapshot = [&] {
     EXPECT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(connection, "daily"))));
@@ -303,7 +220,7 @@ TEST_F(NfsExportChange, ExportOfADeletedSnapshotDoesNotServeALaterOneWithItsTag)
             NfsStatus::kStale);
 }
 
-TEST_F(NfsExportChange, OpenDoesNotGetTheHandleOfAnOpenThroughAnotherExport) {
+TEST_P(NfsExportChange, OpenDoesNotGetTheHandleOfAnOpenThroughAnotherExport) {
   const InodeId ingest = native_.create_directory(kRootInode, "ingest");
   set_export("/ingest", /*is_read_only=*/false);
   open_frame(look_up_handle("ingest"));
@@ -313,7 +230,7 @@ TEST_F(NfsExportChange, OpenDoesNotGetTheHandleOfAnOpenThroughAnotherExport) {
   EXPECT_EQ(write_file(frame), NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, ExportOfAReplacedSnapshotMovesToTheNewOne) {
+TEST_P(NfsExportChange, ExportOfAReplacedSnapshotMovesToTheNewOne) {
   admin::ClusterConnection& connection = cluster_.get_admin_connection();
   for (int round = 0; round < 4; ++round) {
     ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(connection, "daily"))));
@@ -326,28 +243,7 @@ TEST_F(NfsExportChange, ExportOfAReplacedSnapshotMovesToTheNewOne) {
   }
 }
 
-TEST_F(NfsExportChange, CloseOfASecondHandleKeepsTheLocksOfTheFirst) {
-  const OpenedFile first = open_frame(look_up_handle("show", "final", "shot"));
-  ASSERT_EQ(
-      farm_.run_compound(PutHandleOperation{first.handle}, NfsClient::make_first_lock(first, 0, 1))
-          .status,
-      NfsStatus::kOk);
-  set_export("/show/final", /*is_read_only=*/false);
-  const OpenedFile second = open_frame(look_up_handle("show", "final", "shot"));
-  ASSERT_NE(second.handle, first.handle);
-  farm_.close_file(second);
-  EXPECT_TRUE(find_lock_natively(first));
-  farm_.close_file(first);
-}
-
-TEST_F(NfsExportChange, KnownIssueOpenFileKeepsItsHandleInALookupFromAboveANewExport) {
-  const std::string frame = open_frame(look_up_handle("show", "final", "shot")).handle;
-  set_export("/show/final", /*is_read_only=*/false);
-  const std::string second_handle = look_up_handle("show", "final", "shot", "frame");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_handle, frame), "second_handle");
-}
-
-TEST_F(NfsExportChange, NewInnerExportAppliesToEarlierFileHandles) {
+TEST_P(NfsExportChange, NewInnerExportAppliesToEarlierFileHandles) {
   for (const char* name : {"frame", "draft"}) native_.create_file(shot_, name);
   const std::string frame = look_up_handle("show", "final", "shot", "frame");
   const std::string draft = look_up_handle("show", "final", "shot", "draft");
@@ -357,7 +253,7 @@ TEST_F(NfsExportChange, NewInnerExportAppliesToEarlierFileHandles) {
   EXPECT_EQ(write_file(draft), NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, KnownIssueRenamedInnerExportKeepsItsPath) {
+TEST_P(NfsExportChange, KnownIssueRenamedInnerExportKeepsItsPath) {
   set_export("/show/final", /*is_read_only=*/true);
   rename_natively({show_, "final"}, {show_, "approved"});
   const NfsStatus status =
@@ -367,7 +263,7 @@ TEST_F(NfsExportChange, KnownIssueRenamedInnerExportKeepsItsPath) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, NfsStatus::kOk), "status");
 }
 
-TEST_F(NfsExportChange, OuterExportCoversTheHandlesOfARemovedInnerExport) {
+TEST_P(NfsExportChange, OuterExportCoversTheHandlesOfARemovedInnerExport) {
   native_.create_file(shot_, "frame");
   set_export("/show/final", /*is_read_only=*/false);
   const std::string shot = look_up_handle("show", "final", "shot");
@@ -379,7 +275,7 @@ TEST_F(NfsExportChange, OuterExportCoversTheHandlesOfARemovedInnerExport) {
   EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly);
 }
 
-TEST_F(NfsExportChange, DirectoryIsStaleWhileItIsOutsideTheExport) {
+TEST_P(NfsExportChange, DirectoryIsStaleWhileItIsOutsideTheExport) {
   const std::string shot = look_up_handle("show", "final", "shot");
   ASSERT_EQ(create_file(shot), NfsStatus::kOk);
   rename_natively({show_, "final"}, {kRootInode, "internal"});
@@ -391,7 +287,7 @@ TEST_F(NfsExportChange, DirectoryIsStaleWhileItIsOutsideTheExport) {
   EXPECT_EQ(farm_.run_compound(put_shot, RemoveOperation{"cut"}).status, NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, FileIsStaleWhileItIsOutsideTheExport) {
+TEST_P(NfsExportChange, FileIsStaleWhileItIsOutsideTheExport) {
   native_.create_file(show_, "frame");
   const std::string frame = look_up_handle("show", "frame");
   rename_natively({show_, "frame"}, {kRootInode, "frame"});
@@ -400,7 +296,7 @@ TEST_F(NfsExportChange, FileIsStaleWhileItIsOutsideTheExport) {
   EXPECT_EQ(write_file(frame), NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, OpenFileStaysWritableAfterAMoveAndAChangeOfItsFormerExport) {
+TEST_P(NfsExportChange, OpenFileStaysWritableAfterAMoveAndAChangeOfItsFormerExport) {
   const InodeId other = native_.create_directory(kRootInode, "other");
   set_export("/other", /*is_read_only=*/false);
   const OpenedFile frame = open_frame(look_up_handle("show", "final", "shot"));
@@ -416,7 +312,7 @@ TEST_F(NfsExportChange, OpenFileStaysWritableAfterAMoveAndAChangeOfItsFormerExpo
       NfsStatus::kReadOnly);
 }
 
-TEST_F(NfsExportChange, OpenFileStaysWritableAfterItLeavesItsWritableExport) {
+TEST_P(NfsExportChange, OpenFileStaysWritableAfterItLeavesItsWritableExport) {
   set_export("/show/final", /*is_read_only=*/true);
   const OpenedFile frame = open_frame(look_up_handle("show"));
   const PutHandleOperation put_frame{frame.handle};
@@ -432,7 +328,7 @@ TEST_F(NfsExportChange, OpenFileStaysWritableAfterItLeavesItsWritableExport) {
   EXPECT_EQ(farm_.run_compound(put_frame, reopen).status, NfsStatus::kStale);
 }
 
-TEST_F(NfsExportChange, PresentExportAppliesDuringRenamesInsideIt) {
+TEST_P(NfsExportChange, PresentExportAppliesDuringRenamesInsideIt) {
   native_.create_file(shot_, "frame");
   const std::string frame = look_up_handle("show", "final", "shot", "frame");
   for (const bool is_read_only : {true, false}) {
@@ -445,7 +341,7 @@ TEST_F(NfsExportChange, PresentExportAppliesDuringRenamesInsideIt) {
   }
 }
 
-TEST_F(NfsExportChange, OnlyAnOpenForWritingAllowsChangesInANewReadOnlyExport) {
+TEST_P(NfsExportChange, OnlyAnOpenForWritingAllowsChangesInANewReadOnlyExport) {
   farm_.minor_version = kExtendedMinorVersion;
   const OpenedFile frame = open_frame(look_up_handle("show", "final", "shot"));
   const PutHandleOperation put_frame{frame.handle};
@@ -465,8 +361,7 @@ TEST_F(NfsExportChange, OnlyAnOpenForWritingAllowsChangesInANewReadOnlyExport) {
   EXPECT_EQ(farm_.run_compound(put_frame, set_mode).status, NfsStatus::kReadOnly);
 }
 
-// The check is expected to fail, because a removed directory is in no export.
-TEST_F(NfsExportChange, KnownIssueOpenFileKeepsItsPresentExportAfterItsDirectoryIsRemoved) {
+TEST_P(NfsExportChange, OpenFileKeepsItsPresentExportAfterItsDirectoryIsRemoved) {
   const std::string frame = open_frame(look_up_handle("show", "final", "shot")).handle;
   set_export("/show/final", /*is_read_only=*/false);
   remove_export("/show");
@@ -474,10 +369,10 @@ TEST_F(NfsExportChange, KnownIssueOpenFileKeepsItsPresentExportAfterItsDirectory
     EXPECT_EQ(write_file(frame), NfsStatus::kOk);
     ASSERT_TRUE(is_ok(native_.run_task(session_.remove_entry({}, entry, RemoveKind::kAny))));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_file(frame), NfsStatus::kOk), "write_file");
+  EXPECT_EQ(write_file(frame), NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, ReadOnlyExportReportsAnExistingName) {
+TEST_P(NfsExportChange, ReadOnlyExportReportsAnExistingName) {
   const std::string final = look_up_handle("show", "final");
   const std::string frame = open_frame(final).handle;
   ASSERT_EQ(link_file(frame, final), NfsStatus::kOk);
@@ -493,13 +388,13 @@ TEST_F(NfsExportChange, ReadOnlyExportReportsAnExistingName) {
   EXPECT_EQ(create_directory("shot"), NfsStatus::kStale);
 }
 
-TEST_F(NfsExportChange, FileCannotBeLinkedOutOfANewInnerExport) {
+TEST_P(NfsExportChange, FileCannotBeLinkedOutOfANewInnerExport) {
   const OpenedFile frame = open_frame(look_up_handle("show", "final", "shot"));
   set_export("/show/final", /*is_read_only=*/true);
   EXPECT_EQ(link_file(frame.handle, look_up_handle("show")), NfsStatus::kCrossDevice);
 }
 
-TEST_F(NfsExportChange, FileWithLinksInTwoDirectoriesCanBeLinkedInsideANewExport) {
+TEST_P(NfsExportChange, FileWithLinksInTwoDirectoriesCanBeLinkedInsideANewExport) {
   const std::string shot = look_up_handle("show", "final", "shot");
   const std::string frame = open_frame(shot).handle;
   ASSERT_EQ(link_file(frame, look_up_handle("show")), NfsStatus::kOk);
@@ -507,7 +402,7 @@ TEST_F(NfsExportChange, FileWithLinksInTwoDirectoriesCanBeLinkedInsideANewExport
   EXPECT_EQ(link_file(frame, shot), NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, FileStaysAccessibleIfOnlyOneOfItsLinksLeavesTheExport) {
+TEST_P(NfsExportChange, FileStaysAccessibleIfOnlyOneOfItsLinksLeavesTheExport) {
   native_.create_file(show_, "frame");
   const std::string frame = look_up_handle("show", "frame");
   ASSERT_EQ(link_file(frame, look_up_handle("show")), NfsStatus::kOk);
@@ -517,15 +412,105 @@ TEST_F(NfsExportChange, FileStaysAccessibleIfOnlyOneOfItsLinksLeavesTheExport) {
   EXPECT_EQ(write_file(frame), NfsStatus::kOk);
 }
 
-// The check is expected to fail, because such a file has no InodeRow::link_directory.
-TEST_F(NfsExportChange, KnownIssueNewInnerExportAppliesToAFileWithLinksInTwoDirectories) {
+TEST_P(NfsExportChange, NewInnerExportAppliesToAFileWithLinksInTwoDirectories) {
   const std::string frame = open_frame(look_up_handle("show", "final", "shot")).handle;
   ASSERT_EQ(link_file(frame, look_up_handle("show", "final")), NfsStatus::kOk);
   set_export("/show/final", /*is_read_only=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly), "write_file");
+  EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly);
 }
 
-TEST_F(NfsExportChange, PseudoDirectoriesStillLeadToAnExportAfterTheirParentIsExported) {
+TEST_P(NfsExportChange, DirectoryHasOnlyTheRulesOfItsPresentExport) {
+  const std::string shot = look_up_handle("show", "final", "shot");
+  set_export("/show/final", /*is_read_only=*/false);
+  set_export("/show", /*is_read_only=*/true);
+  EXPECT_EQ(create_file(shot), NfsStatus::kOk);
+  remove_export("/show");
+  EXPECT_EQ(create_file(shot), NfsStatus::kOk);
+}
+
+TEST_P(NfsExportChange, OneWritableLinkAmongManySuffices) {
+  const InodeId inode = native_.create_file(shot_, "frame");
+  const std::string frame = look_up_handle("show", "final", "shot", "frame");
+  set_export("/show/final", /*is_read_only=*/true);
+  for (int index = 0; index < 50; ++index) {
+    const InodeId directory = native_.create_directory(kRootInode, std::to_string(index));
+    ASSERT_TRUE(is_ok(native_.run_task(session_.link_inode({}, inode, {directory, "frame"}))));
+  }
+  for (const char* name : {"0", "10", "20", "30", "40"}) {
+    EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly);
+    rename_natively({kRootInode, name}, {show_, name});
+    EXPECT_EQ(write_file(frame), NfsStatus::kOk);
+    rename_natively({show_, name}, {kRootInode, name});
+  }
+  ASSERT_TRUE(is_ok(native_.run_task(session_.remove_entry({}, {shot_, "frame"}))));
+  EXPECT_EQ(write_file(frame), NfsStatus::kStale);
+}
+
+TEST_P(NfsExportChange, RightsOfTwoExportsAreNotCombined) {
+  const InodeId inode = native_.create_file(show_, "frame");
+  ASSERT_TRUE(is_ok(native_.run_task(session_.link_inode({}, inode, {shot_, "frame"}))));
+  ASSERT_TRUE(
+      is_ok(native_.run_task(session_.call(SetAttributesRequest{.inode = inode, .mode = 0600}))));
+  const std::string frame = look_up_handle("show", "frame");
+  set_export("/show", /*is_read_only=*/true);
+  set_squashing_export("/show/final");
+  EXPECT_EQ(farm_.run_compound(PutHandleOperation{frame}, ReadOperation()).status, NfsStatus::kOk);
+  EXPECT_EQ(write_file(frame), NfsStatus::kAccessDenied);
+}
+
+TEST_P(NfsExportChange, SymbolicLinkIsStaleWhileItIsOutsideTheExport) {
+  ASSERT_TRUE(is_ok(native_.run_task(session_.create_entry(
+      {.entry = {show_, "latest"}, .type = FileType::kSymlink, .symlink_target = "final"}))));
+  const std::string latest = look_up_handle("show", "latest");
+  const auto read_link = [&] {
+    return farm_.run_compound(PutHandleOperation{latest}, ReadLinkOperation()).status;
+  };
+  EXPECT_EQ(read_link(), NfsStatus::kOk);
+  rename_natively({show_, "latest"}, {kRootInode, "latest"});
+  EXPECT_EQ(read_link(), NfsStatus::kStale);
+}
+
+// Linux checks its last ACCESS result before it sends the change of an attribute.
+TEST_P(NfsExportChange, OpenFileKeepsItsRightsInAMoreRestrictedExport) {
+  const OpenedFile frame = open_frame(look_up_handle("show"));
+  const PutHandleOperation put_frame{frame.handle};
+  rename_natively({show_, "frame"}, {shot_, "frame"});
+  const std::string mode = encode_xdr(uint32_t{0644});
+  const SetAttributesOperation set_mode{.attributes = {{Attribute::kMode}, mode}};
+  const auto may_modify = [&] {
+    return farm_.run_compound(put_frame, AccessOperation{AccessOperation::kModify})
+               .get_result()
+               .granted_rights != 0;
+  };
+  set_export("/show/final", /*is_read_only=*/true);
+  EXPECT_TRUE(may_modify());
+  set_squashing_export("/show/final");
+  EXPECT_TRUE(may_modify());
+  EXPECT_EQ(farm_.run_compound(put_frame, set_mode).status, NfsStatus::kOk);
+  farm_.close_file(frame);
+  EXPECT_FALSE(may_modify());
+  EXPECT_EQ(farm_.run_compound(put_frame, set_mode).status, NfsStatus::kNotPermitted);
+}
+
+TEST_P(NfsExportChange, OpenFileOutsideTheExportFollowsTheExportOfItsOpenOnEveryNode) {
+  const std::string show = look_up_handle("show");
+  const OpenedFile frame = open_frame(show);
+  set_export("/show/final", /*is_read_only=*/false);
+  rename_natively({show_, "frame"}, {kRootInode, "frame"});
+  farm_.connect_to(NodeId(2));
+  const auto write_frame = [&] {
+    return farm_.run_compound(PutHandleOperation{frame.handle}, WriteOperation{frame.state}).status;
+  };
+  EXPECT_EQ(write_frame(), NfsStatus::kOk);
+  EXPECT_EQ(link_file(frame.handle, show), NfsStatus::kStale);
+  set_export("/show", /*is_read_only=*/true);
+  EXPECT_EQ(write_frame(), NfsStatus::kReadOnly);
+  remove_export("/show");
+  EXPECT_EQ(write_frame(), NfsStatus::kStale);
+  farm_.close_file(frame);
+}
+
+TEST_P(NfsExportChange, PseudoDirectoriesStillLeadToAnExportAfterTheirParentIsExported) {
   set_export("/show/final", /*is_read_only=*/false);
   remove_export("/show");
   const std::string root = look_up_handle();
@@ -541,7 +526,7 @@ TEST_F(NfsExportChange, PseudoDirectoriesStillLeadToAnExportAfterTheirParentIsEx
 }
 
 // Linux keeps the result of ACCESS until the change attribute rises.
-TEST_F(NfsExportChange, ChangeAttributeRisesWithAChangeOfTheExports) {
+TEST_P(NfsExportChange, ChangeAttributeRisesWithAChangeOfTheExports) {
   const std::string show = look_up_handle("show");
   const auto read_change_attribute = [&] {
     return std::string(
@@ -556,7 +541,7 @@ TEST_F(NfsExportChange, ChangeAttributeRisesWithAChangeOfTheExports) {
   EXPECT_GT(read_change_attribute(), before);
 }
 
-TEST_F(NfsExportChange, RestartedNodeDoesNotServeAnExportThatWasRemovedMeanwhile) {
+TEST_P(NfsExportChange, RestartedNodeDoesNotServeAnExportThatWasRemovedMeanwhile) {
   native_.create_file(show_, "frame");
   const std::string show = look_up_handle("show");
   const auto removal = farm_.make_call(PutHandleOperation{show}, RemoveOperation{"frame"});

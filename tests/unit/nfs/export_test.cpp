@@ -355,8 +355,9 @@ TEST_F(NfsExport, SquashedRootDoesNotGetTheResolvedGroupsOfRoot) {
 }
 
 TEST(SystemGroups, RootHasGroupZeroAndAnUnknownUserIsNotFound) {
-  EXPECT_THAT(look_up_system_groups(kRootUser).value(), testing::Contains(GroupId(0)));
-  EXPECT_TRUE(has_error(look_up_system_groups(UserId(4'000'000'017)), ErrorCode::kNotFound));
+  EXPECT_THAT(gateway::look_up_system_groups(kRootUser).value(), testing::Contains(GroupId(0)));
+  EXPECT_TRUE(
+      has_error(gateway::look_up_system_groups(UserId(4'000'000'017)), ErrorCode::kNotFound));
 }
 
 TEST_F(NfsExport, RemovalTakesEffectOnOpenConnections) {

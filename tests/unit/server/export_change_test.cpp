@@ -96,14 +96,41 @@ TEST_F(ExportChangeTest, DirectoryIsStaleWhileItIsOutsideTheExport) {
   EXPECT_EQ(send_request(RemoveRequest{{}, {}, cut}), std::nullopt);
 }
 
-// The check is expected to fail, because only the directories of a request are checked.
-TEST_F(ExportChangeTest, KnownIssueFileIsStaleWhileItIsOutsideTheExport) {
+TEST_F(ExportChangeTest, FileIsStaleWhileItIsOutsideTheExportUnlessItIsOpen) {
   ASSERT_TRUE(is_ok(run_client(publish_file("/show/shot/cut", 10))));
   RestrictedClient worker = start_worker();
   const InodeId file =
       worker.run_task(client::resolve_path(*worker.session, {}, "/shot/cut")).value().inode;
+  const auto send_request = [&](auto request) {
+    return get_error_code(worker.run_task(worker.session->call(std::move(request))));
+  };
+  const OpenRequest open{worker.session->get_id(), {}, file, kAccessRead | kAccessWrite};
+  const OpenToken token = worker.run_task(worker.session->call(open)).value().token;
+  const auto use_content = [&](std::optional<OpenToken> sent_token) {
+    return std::array{
+        send_request(ReadRequest{.inode = file, .token = sent_token, .length = 1}),
+        send_request(WriteRequest{.inode = file, .token = sent_token, .data = Bytes("x")}),
+        send_request(AllocateRequest{.inode = file, .token = sent_token, .length = 20}),
+        send_request(SetAttributesRequest{.inode = file, .token = sent_token, .size = 1})};
+  };
   rename_entry({show_, "shot"}, {private_, "shot"});
-  const auto reply = worker.run_task(worker.session->call(ReadRequest{.inode = file, .length = 1}));
+  EXPECT_EQ(send_request(open), ErrorCode::kStaleInode);
+  EXPECT_EQ(send_request(LinkRequest{.entry = {kRootInode, "cut"}, .inode = file}),
+            ErrorCode::kStaleInode);
+  EXPECT_THAT(use_content(std::nullopt), testing::Each(ErrorCode::kStaleInode));
+  EXPECT_THAT(use_content(token), testing::Each(std::nullopt));
+  EXPECT_EQ(send_request(SetAttributesRequest{.inode = file, .mode = 0600}), std::nullopt);
+  ASSERT_TRUE(is_ok(run_client(session_->link_inode({}, file, {show_, "cut"}))));
+  EXPECT_EQ(send_request(open), std::nullopt);
+}
+
+// The check is expected to fail, because the request equals that of an open file's fchmod.
+TEST_F(ExportChangeTest, KnownIssueModeOfAFileOutsideTheExportCannotBeChanged) {
+  RestrictedClient worker = start_worker();
+  ASSERT_TRUE(is_ok(worker.run_task(client::resolve_path(*worker.session, {}, "/shot/frame"))));
+  rename_entry({show_, "shot"}, {private_, "shot"});
+  const auto reply =
+      worker.run_task(worker.session->call(SetAttributesRequest{.inode = frame_, .mode = 0600}));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reply.has_value()), "has_value");
 }
 

@@ -7,11 +7,11 @@
 #include <vector>
 
 #include "base/result.h"
-#include "protocol/types.h"
+#include "gateway/access/authorization.h"
 #include "runtime/task_scope.h"
 #include "runtime/worker_pool.h"
 
-namespace reelfs::nfs {
+namespace reelfs::gateway {
 
 // Blocks, and returns the groups of a user. Fails with kNotFound for an unknown user, and with
 // kUnavailable if the name service fails.
@@ -25,9 +25,11 @@ class GroupResolver {
  public:
   GroupResolver(WorkerPool& pool, GroupLookup lookup) : pool_(pool), lookup_(std::move(lookup)) {}
 
-  // Returns nothing for an unknown user. Fails with NFS4ERR_DELAY if the name service neither
+  // Returns nothing for an unknown user. Fails with kUnavailable if the name service neither
   // answers nor has answered recently.
   Task<Result<std::optional<std::vector<GroupId>>>> resolve_groups(UserId user);
+  // The same for every identity that an export can give to `user`.
+  Task<Result<ResolvedGroups>> resolve_caller(UserId user);
 
  private:
   struct CachedUser {
@@ -46,4 +48,4 @@ class GroupResolver {
   TaskScope tasks_;
 };
 
-}  // namespace reelfs::nfs
+}  // namespace reelfs::gateway

@@ -1,11 +1,11 @@
-#include "nfs/group_resolver.h"
+#include "gateway/access/group_resolver.h"
 
 #include <grp.h>
 #include <pwd.h>
 
-#include "protocol/nfs_types.h"
+#include "protocol/permissions.h"
 
-namespace reelfs::nfs {
+namespace reelfs::gateway {
 namespace {
 
 constexpr Duration kGroupRefreshAge = 1min;
@@ -42,7 +42,7 @@ Task<Result<std::optional<std::vector<GroupId>>>> GroupResolver::resolve_groups(
   };
   if (users_.size() >= kMaximumCachedUserCount && !users_.contains(user)) {
     absl::erase_if(users_, [](const auto& entry) { return !entry.second.completion; });
-    if (users_.size() >= kMaximumCachedUserCount) co_return make_error(NfsStatus::kDelay);
+    if (users_.size() >= kMaximumCachedUserCount) co_return make_error(ErrorCode::kUnavailable);
   }
   CachedUser* cached = &users_[user];
   if (!cached->completion && !is_recent(cached->answer_time, kGroupRefreshAge) &&
@@ -56,8 +56,18 @@ Task<Result<std::optional<std::vector<GroupId>>>> GroupResolver::resolve_groups(
     co_await completion.wait_for(kGroupLookupTimeout);
     cached = &users_[user];
   }
-  if (!is_recent(cached->answer_time, kMaximumGroupAge)) co_return make_error(NfsStatus::kDelay);
+  if (!is_recent(cached->answer_time, kMaximumGroupAge))
+    co_return make_error(ErrorCode::kUnavailable);
   co_return cached->groups;
+}
+
+Task<Result<ResolvedGroups>> GroupResolver::resolve_caller(UserId user) {
+  CO_ASSIGN_OR_RETURN(const auto groups, co_await resolve_groups(user));
+  ResolvedGroups resolved{groups, groups};
+  if (user == kRootUser) {
+    CO_ASSIGN_OR_RETURN(resolved.squashed_groups, co_await resolve_groups(UserId(kAnonymousId)));
+  }
+  co_return resolved;
 }
 
 Task<> GroupResolver::refresh_user(UserId user) {
@@ -71,4 +81,4 @@ Task<> GroupResolver::refresh_user(UserId user) {
   std::exchange(cached.completion, {}).value().set_value(true);
 }
 
-}  // namespace reelfs::nfs
+}  // namespace reelfs::gateway

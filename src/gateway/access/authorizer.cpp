@@ -1,0 +1,97 @@
+#include "gateway/access/authorizer.h"
+
+#include "gateway/request_validation.h"
+#include "runtime/wait_for_all.h"
+
+namespace reelfs::gateway {
+namespace {
+
+constexpr int kLinkSearchAttemptCount = 8;
+
+}  // namespace
+
+Task<Result<Authorization>> Authorizer::authorize_directory(const ExportSet& exports,
+                                                            InodeId directory) {
+  if (exports.has_only_root_export()) co_return exports.authorize_root(kRootInode);
+  // The search compares live inodes, so it would miss an exported snapshot.
+  if (exports.is_export_root(directory)) co_return exports.authorize_root(directory);
+  CO_ASSIGN_OR_RETURN(const std::optional<InodeId> root,
+                      co_await ancestor_finder_.find_ancestor(
+                          directory, std::bind_front(&ExportSet::is_export_root, &exports)));
+  co_return root ? exports.authorize_root(*root) : Authorization();
+}
+
+// A file may have left a directory before that was moved or removed. A result without `rights` is
+// therefore final only if the next attempt finds no new directory, or the same exports.
+Task<Result<Authorization>> Authorizer::authorize_file(const ExportSet& exports, InodeId inode,
+                                                       ExportRights rights,
+                                                       std::optional<InodeId> assumed_directory) {
+  if (exports.has_only_root_export()) co_return exports.authorize_root(kRootInode);
+  FileQuery query{exports, inode, exports.limit_rights(rights), assumed_directory};
+  Authorization previous;
+  for (int attempt = 0; attempt < kLinkSearchAttemptCount; ++attempt) {
+    const size_t directory_count = query.directories.size();
+    Result<Authorization> result = co_await authorize_links(query);
+    if (!has_error(result, ErrorCode::kStaleInode)) CO_RETURN_IF_ERROR(result);
+    Authorization current = result.value_or(Authorization());
+    if (current.has_rights(query.rights) || query.directories.size() == directory_count ||
+        (!current.is_empty() && std::ranges::equal(current.get_grants(), previous.get_grants()))) {
+      co_return result;
+    }
+    previous = std::move(current);
+  }
+  co_return make_error(ErrorCode::kConflict, "inode {} keeps changing its directory", inode);
+}
+
+Task<Status> Authorizer::record_refusal(metadata::RefuseRequest refusal) {
+  CO_RETURN_IF_ERROR(check_request_id(refusal.id));
+  CO_RETURN_IF_ERROR(
+      co_await metadata::send_refusal(router_, directory_router_, std::move(refusal)));
+  co_return Status();
+}
+
+Task<Result<metadata::LinkPage>> Authorizer::read_links(InodeId inode, LinkId first_link) {
+  const ShardId shard = get_home_shard(inode);
+  if (router_.get_map().feature_version >= kFeatureVersion4)
+    co_return co_await router_.call_leader(shard, metadata::ReadLinksRequest{inode, first_link});
+  CO_ASSIGN_OR_RETURN(
+      const InodeId directory,
+      co_await router_.call_leader(shard, metadata::ReadLinkDirectoryRequest{inode}));
+  co_return metadata::LinkPage{std::vector(1, directory)};
+}
+
+Task<Result<Authorization>> Authorizer::authorize_links(FileQuery& query) {
+  Authorization authorization;
+  bool has_directory = false;
+  for (std::optional link = LinkId(); link && !authorization.has_rights(query.rights);) {
+    CO_ASSIGN_OR_RETURN(const metadata::LinkPage page, co_await read_links(query.inode, *link));
+    std::vector<Task<>> searches;
+    for (const InodeId directory : page.directories) {
+      if (query.directories.try_emplace(directory).second)
+        searches.push_back(authorize_link_directory(query, directory));
+    }
+    co_await wait_for_all(std::move(searches));
+    for (const InodeId directory : page.directories) {
+      const Result<Authorization>& result = query.directories.at(directory);
+      if (has_error(result, ErrorCode::kNotDirectory)) continue;
+      CO_RETURN_IF_ERROR(result);
+      has_directory = true;
+      authorization.add_grants(result->get_grants());
+    }
+    link = page.next_link;
+  }
+  if (!has_directory) co_return make_error(ErrorCode::kStaleInode);
+  co_return authorization;
+}
+
+Task<> Authorizer::authorize_link_directory(FileQuery& query, InodeId directory) {
+  Result<Authorization>& result = query.directories.at(directory);
+  if (const auto searched = directory == InodeId() ? query.assumed_directory : directory) {
+    result = co_await authorize_directory(query.exports, *searched);
+    co_return;
+  }
+  result->add_grants(query.exports.get_grants());
+  result->restrict_grants(query.exports.get_strictest_rules());
+}
+
+}  // namespace reelfs::gateway

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "gateway/access/ancestor_finder.h"
+#include "gateway/access/authorization.h"
+#include "metadata/links/messages.h"
+#include "metadata/refusals.h"
+
+namespace reelfs::gateway {
+
+// Finds the exports around an inode, for every front end of one lane. A result is empty if the
+// inode is outside `exports`, which must outlive the task.
+class Authorizer {
+ public:
+  Authorizer(ShardRouter& router, metadata::DirectoryRouter& directory_router,
+             NamespaceReader& reader)
+      : router_(router), directory_router_(directory_router), ancestor_finder_(reader) {}
+
+  // Returns the innermost export around `directory`, in the live tree or in the snapshot to which
+  // it refers. Fails with kNotDirectory also if `directory` was removed.
+  Task<Result<Authorization>> authorize_directory(const ExportSet& exports, InodeId directory);
+
+  // Returns the exports around the links of the live `inode`, or as many as `rights` need. Fails
+  // with kStaleInode if it is reclaimed, or if the directory of its last link was removed.
+  //
+  // A link that is not recorded yet is taken to be in `assumed_directory`. Without that, it is in
+  // every export, with the restrictions of all.
+  Task<Result<Authorization>> authorize_file(const ExportSet& exports, InodeId inode,
+                                             ExportRights rights,
+                                             std::optional<InodeId> assumed_directory);
+
+  // A front end refuses a mutation only through this, because an export may have allowed another
+  // copy of it. Succeeds if that copy has succeeded, whose reply the mutation then replays.
+  Task<Status> record_refusal(metadata::RefuseRequest refusal);
+
+ private:
+  // The result of authorize_directory for each directory of a link.
+  using LinkAuthorizations = std::map<InodeId, Result<Authorization>>;
+
+  struct FileQuery {
+    const ExportSet& exports;
+    InodeId inode;
+    ExportRights rights;
+    std::optional<InodeId> assumed_directory;
+    LinkAuthorizations directories;
+  };
+
+  Task<Result<metadata::LinkPage>> read_links(InodeId inode, LinkId first_link);
+  // Reads the links once, and adds their directories to query.directories.
+  Task<Result<Authorization>> authorize_links(FileQuery& query);
+  // `directory` is InodeId() for a link that is not recorded.
+  Task<> authorize_link_directory(FileQuery& query, InodeId directory);
+
+  ShardRouter& router_;
+  metadata::DirectoryRouter& directory_router_;
+  AncestorFinder ancestor_finder_;
+};
+
+}  // namespace reelfs::gateway
