@@ -14,7 +14,10 @@
 
 **Files** over NFS are checked through [their link directory](058-nested-exports.md) (`NfsExportChange.FileIsStaleWhileItIsOutsideTheExport`).
 
-**Remains.** A file without a link directory stays accessible, and so does any file that a mount reached before the move.
+**Files on a mount** are checked through [their links](../../design/link-directories.md) for an open, a link, and any use of the content without a token.
+
+**Remains.** Requests for attributes and locks have no token, so the server cannot tell those of an open file from others (`KnownIssueModeOfAFileOutsideTheExportCannotBeChanged`).
+Refusing them would break `fchmod` and `futimens` after a move. A token in these requests protects nothing while mounts of 0.4.0, which send none, must work.
 
 **NFS-Ganesha 4.3** with Linux 6.1 also stores a write to an open file that has left its export.
 

@@ -19,8 +19,9 @@ was overwritten, and a restriction of the former export discarded a write. Neith
 
 **Cost** (not measured). Up to about 20 bytes per file. Below an export other than `/`, each OPEN by handle, ACCESS and attribute change of a file reads its inode and its ancestors.
 
+Older files, and those with links in two directories, needed [a row per further link](../../design/link-directories.md).
+
 **Still open.**
-- An older file, or one with links in two directories, has no link directory and keeps its handle's export (`KnownIssueNewInnerExportAppliesToAFileWithLinksInTwoDirectories`).
 - A renamed inner export cannot be mounted at its old path (`KnownIssueRenamedInnerExportKeepsItsPath`). A mount sends the same LOOKUP as any path walk, so
   every user of the outer export would see a name that does not exist.
 

@@ -1,4 +1,4 @@
-# An open NFS file returns to its former export when its directory is removed (open)
+# An open NFS file returns to its former export when its directory is removed
 
 **Found by** the independent retest of [the export of a file](058-nested-exports.md).
 
@@ -6,6 +6,10 @@
 
 **Cause.** A removed directory is in no export, so the export in the handle applies.
 
-**Not fixed.** Allowing every open file without a directory would return access that the removal of an export has ended.
+**Fix.** An open stores the export that allowed it. That alone fails here, because this export is the one that is gone. So an open file without a link and without a directory
+may use any export of the client, for changes only if it is open for writing.
 
-**Test.** `NfsExportChange.KnownIssueOpenFileKeepsItsPresentExportAfterItsDirectoryIsRemoved` expects the failure.
+**Cost.** This was first rejected, because it returns access that the removal of an export has ended. That access is now limited to a client that has another export and has kept the file open,
+and to a file that no path reaches. An exact answer needs the ancestors at the time of the removal, and so a walk to the root for every `unlink` or `rmdir`.
+
+**Test.** `NfsExportChange.OpenFileKeepsItsPresentExportAfterItsDirectoryIsRemoved` was an expected failure.

@@ -1,4 +1,4 @@
-# An open NFS file refuses `fsetxattr` after a move into a restricted export (open)
+# An open NFS file refuses `fsetxattr` after a move into a restricted export
 
 **Found by** the independent retest of [the fix for `ftruncate`](moved-open-file-refuses-changes.md).
 
@@ -6,6 +6,6 @@
 
 **Cause** (from reading). Linux first sends ACCESS, which uses the present export. An open for writing exempts a client only from the read-only flag.
 
-**Fix.** None was tried.
+**Fix.** [One function](../../design/authorizer.md) gives the rules of every operation, ACCESS included. They contain all rules of the open's export.
 
-**Test.** `tests/known_bugs/suspects/moved_open_file_refuses_fsetxattr.py` expects the failure.
+**Tests.** `NfsExportChange.OpenFileKeepsItsRightsInAMoreRestrictedExport`, and `tests/known_bugs/suspects/moved_open_file_refuses_fsetxattr.py` with Linux 6.1.

@@ -1,0 +1,43 @@
+# One authorizer, and one NFS handle per inode
+
+## Problem
+
+The two front ends each found exports, squashed root, refused changes and recorded refusals, with three walks of the ancestors between them. An NFS file had two sources for its export, the
+handle and `link_directory`, and four known issues were disagreements between them. Four functions besides `check_access` derived rights from mode bits, and would have ignored an ACL.
+
+## Design
+
+| Part | Job |
+|---|---|
+| `ExportSet` | The exports of one peer. A native client has one; an NFS client has all of its network. |
+| `Authorizer` | Finds the exports around a directory or [a file's links](link-directories.md), and records refusals. `authorize_directory` is the only search, so a cache belongs there. |
+| `Authorization` | The result. It gives the credentials, the read-only check and the permission check. |
+| `protocol/permissions` | The only code that derives a right from a mode |
+
+**Links in several exports.** The strictest rules would make a work file read-only once it is linked into a published tree. Combining rights would let root write through a writable export that squashes it
+and a read-only one that does not. So each decision takes all rules from the one export that allows the most.
+
+**Handles.** Version 2 has no export root. Reusing version 1 with the root `/` was rejected: earlier mounts of `/` change the root at each inner export, and the upgrade would have changed those handles.
+Handles in snapshots keep a root, because the history of an older snapshot cannot get link rows, and nothing is written through them.
+
+**Opens** store the root of the export that allowed them, and not its rules. With stored rules, making an export read-only would not stop its open files.
+
+**WRITE needs that root before it runs.** Asking the home shard in PUTFH would add a serial round trip to each READ. A hash of the root in the state id could collide.
+An open never loses a root, so each node caches it by state id without invalidation. The state itself is still checked at the home shard.
+
+## Costs
+
+Counted from the code, for a client with an export other than `/`. Times were not measured.
+
+| Request | Further serial round trips |
+|---|---|
+| A publish, native or NFS | 0 |
+| A native open | 2: the links, and the ancestors |
+| GETATTR of a file with a version 2 handle; READLINK | The same 2 |
+| ACCESS, SETATTR or OPEN by handle, if another export of the client allows more | Up to 2 |
+| The first use of a state on another node, and of a lock state | 1 |
+| A native truncation of an open file | 1 less |
+
+**Cached ACCESS results.** Linux keeps them until the inode's change attribute rises. A moved directory's descendants used to get new handles in another export, and now keep the old results
+(`nfs_access_is_old_after_move.py`). The server still checks every request. The attribute must be monotonic and WRITE replies carry it, so it cannot depend on the ancestors.
+Counting such a move as a change of the exports would empty the data caches of every NFS client.
