@@ -41,3 +41,19 @@ Counted from the code, for a client with an export other than `/`. Times were no
 **Cached ACCESS results.** Linux keeps them until the inode's change attribute rises. A moved directory's descendants used to get new handles in another export, and now keep the old results
 (`nfs_access_is_old_after_move.py`). The server still checks every request. The attribute must be monotonic and WRITE replies carry it, so it cannot depend on the ancestors.
 Counting such a move as a change of the exports would empty the data caches of every NFS client.
+
+**Separate mounts share a superblock,** because they have one file system id. When a shot has moved between them, a lookup of its new path moves the dentry out of the first mount, where `getcwd` and `..` then fail.
+With Linux 6.1:
+
+| After a move between two mounted exports | 0.4.0 | One handle |
+|---|---|---|
+| Records that remain of 20 appends through both paths (`nfs_appends_after_export_change.py`) | 10 | 20 |
+| `getcwd` in the shot (`nfs_working_directory_leaves_its_mount.py`) | The former path | `ENOENT` |
+
+An id for each mounted export, which inner exports inherit, would give the first column here, and one handle only within a mount. It was not built: an error is better than a silent loss,
+and `nosharecache` gives a client separate superblocks.
+
+## Upgrade
+
+Three nodes went from 0.4.0 to this build one at a time, with an open NFS file, a snapshot, and a confined mount of 0.4.0 that kept renaming hard links. No call failed. The scan recorded
+10,000 links in 2.2 s on tmpfs, in one run of a development build, and `fsck` was clean.
