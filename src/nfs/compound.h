@@ -222,6 +222,8 @@ class Compound {
   RequestDigest digest_ = compute_digest(call_);
   TimePoint start_time_ = get_loop().get_time();
   TimePoint arrival_time_ = services_.mutation_timeouts.estimate_arrival_time();
+  // See RaisedTimeouts::record_reply.
+  Duration earlier_peak_latency_{};
   Status access_refusal_;
   Status refusal_;
   // True if the last mutation was refused, but had succeeded earlier.

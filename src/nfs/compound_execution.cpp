@@ -49,6 +49,8 @@ Compound::Compound(LaneServices& services, ExportViewCache::Peer& peer, Connecti
     if (first_mutation_index_ == 0) first_mutation_index_ = index;
     last_mutation_index_ = index;
   }
+  if (last_mutation_index_ != 0 && is_destructive())
+    earlier_peak_latency_ = services_.node.raised_timeouts.get_peak_latency();
 }
 
 Task<Result<std::string>> Compound::execute_operations() {
@@ -128,10 +130,9 @@ Task<Status> Compound::execute_next_operation() {
     status = {};
   }
   if (needs_announcement() && !metadata::has_transient_error(status)) {
-    RaisedTimeouts& timeouts = services_.node.raised_timeouts;
-    timeouts.record_reply(digest_, has_nfs_status(status, NfsStatus::kDelay));
-    if (opcode == Opcode::kRename)
-      timeouts.record_rename_latency(get_loop().get_time() - start_time_);
+    services_.node.raised_timeouts.record_reply(digest_, has_nfs_status(status, NfsStatus::kDelay),
+                                                get_loop().get_time() - start_time_,
+                                                earlier_peak_latency_);
   }
   if (claim_ && has_later_mutation() && is_resolution(opcode)) {
     status = co_await pin_resolution(std::move(status));

@@ -28,27 +28,40 @@ TimePoint MutationTimeouts::estimate_arrival_time() const {
   return std::min(get_loop().get_time(), previous_sample_time_ + 2 * kTimeSamplingInterval);
 }
 
+Duration RaisedTimeouts::RecentLatency::get_value() const {
+  return get_loop().get_time() < end_time_ ? value_ : Duration();
+}
+
+void RaisedTimeouts::RecentLatency::add_sample(Duration latency) {
+  latency = std::min(latency, kMaximumMutationTimeout / 2);
+  const TimePoint end_time = get_loop().get_time() + 2 * latency;
+  if (end_time < end_time_) return;
+  value_ = latency;
+  end_time_ = end_time;
+}
+
+Duration RaisedTimeouts::get_base_timeout(RequestDigest digest) const {
+  const auto position = raised_timeouts_.find(digest);
+  return position == raised_timeouts_.end() ? kInitialMutationTimeout : position->second;
+}
+
 Duration RaisedTimeouts::get_timeout(RequestDigest digest, bool is_rename) const {
   const std::scoped_lock lock(mutex_);
-  const auto position = raised_timeouts_.find(digest);
-  const Duration timeout =
-      position == raised_timeouts_.end() ? kInitialMutationTimeout : position->second;
-  const bool is_extended = is_rename && get_loop().get_time() < rename_extension_end_time_;
-  return is_extended ? timeout + rename_extension_ : timeout;
+  return get_base_timeout(digest) +
+         2 * (is_rename ? peak_latency_ : sustained_latency_).get_value();
 }
 
-void RaisedTimeouts::record_rename_latency(Duration latency) {
-  const Duration extension = std::min(2 * latency, kMaximumMutationTimeout);
-  const TimePoint end_time = get_loop().get_time() + extension;
+Duration RaisedTimeouts::get_peak_latency() const {
   const std::scoped_lock lock(mutex_);
-  if (end_time < rename_extension_end_time_) return;
-  rename_extension_ = extension;
-  rename_extension_end_time_ = end_time;
+  return peak_latency_.get_value();
 }
 
-void RaisedTimeouts::record_reply(RequestDigest digest, bool was_delayed) {
-  const Duration timeout = get_timeout(digest);
+void RaisedTimeouts::record_reply(RequestDigest digest, bool was_delayed, Duration latency,
+                                  Duration earlier_peak_latency) {
   const std::scoped_lock lock(mutex_);
+  peak_latency_.add_sample(latency);
+  sustained_latency_.add_sample(std::min(latency, earlier_peak_latency));
+  const Duration timeout = get_base_timeout(digest);
   raised_timeouts_.erase(digest);
   if (!was_delayed) return;
   if (raised_timeouts_.size() >= kMaximumRaisedTimeoutCount) raised_timeouts_.clear();

@@ -41,18 +41,36 @@ class MutationTimeouts {
 // connections sends each repetition to another lane.
 class RaisedTimeouts {
  public:
-  // Doubles with each repetition of a request, so that a slow one finishes.
-  [[nodiscard]] Duration get_timeout(RequestDigest digest, bool is_rename = false) const;
-  void record_reply(RequestDigest digest, bool was_delayed);
-  // Extends the timeout of the following renames, whose repetitions would prolong an overload.
-  // Linux repeats a killed rename anyway, unlike a killed removal.
-  void record_rename_latency(Duration latency);
+  // Doubles with each repetition of a request, so that a slow one finishes. It is also extended by
+  // twice a recent latency, because repetitions would prolong an overload. Linux repeats a killed
+  // rename anyway, so any latency counts for a rename. For other requests only a sustained one
+  // does, or else a pause would admit the abandoned requests that have waited for its end.
+  [[nodiscard]] Duration get_timeout(RequestDigest digest, bool is_rename) const;
+  [[nodiscard]] Duration get_peak_latency() const;
+  // `earlier_peak_latency` is the result of get_peak_latency at the start of the request.
+  void record_reply(RequestDigest digest, bool was_delayed, Duration latency,
+                    Duration earlier_peak_latency);
 
  private:
+  // The maximum of the recent samples. Each counts for twice its value.
+  class RecentLatency {
+   public:
+    [[nodiscard]] Duration get_value() const;
+    void add_sample(Duration latency);
+
+   private:
+    Duration value_{};
+    TimePoint end_time_;
+  };
+
+  // Requires mutex_.
+  [[nodiscard]] Duration get_base_timeout(RequestDigest digest) const;
+
   mutable std::mutex mutex_;
   absl::flat_hash_map<RequestDigest, Duration> raised_timeouts_;
-  Duration rename_extension_{};
-  TimePoint rename_extension_end_time_;
+  RecentLatency peak_latency_;
+  // Was reached by two requests of which one ended before the other started.
+  RecentLatency sustained_latency_;
 };
 
 }  // namespace reelfs::nfs

@@ -54,6 +54,23 @@ TEST_F(NfsAbandonedRequest, DoesNotRunAfterWaitingInTheSocketOfAPausedNode) {
   expect_intact_frame();
 }
 
+TEST_F(NfsAbandonedRequest, DoesNotRunAfterAPauseHasSlowedAnotherRequest) {
+  native_.create_file(kRootInode, "other");
+  nfs_.send_record(nfs_.make_call(PutRootHandleOperation(), RemoveOperation{"other"}).record);
+  simulator_.run_for(500us);
+  set_first_node_paused(true);
+  simulator_.run_for(1s);
+  ASSERT_EQ(nfs_.get_received_count(), 0);
+  set_first_node_paused(false);
+  ASSERT_TRUE(nfs_.receive_record());
+
+  set_first_node_paused(true);
+  send_abandoned(PutRootHandleOperation(), RemoveOperation{"frame"});
+  simulator_.run_for(700ms);
+  set_first_node_paused(false);
+  expect_intact_frame();
+}
+
 TEST_F(NfsAbandonedRequest, DoesNotRunWhenItsNodeReturnsFromAPartition) {
   simulator_.get_network().partition_hosts(
       {&cluster_.get_host(NodeId(0))},
@@ -109,8 +126,7 @@ TEST_F(NfsAbandonedRequest, ResendOnANewConnectionIsNotRefused) {
   }
 }
 
-// The check is expected to fail, because each request starts with the shortest timeout.
-TEST_F(NfsAbandonedRequest, KnownIssueSlowClusterDoesNotRepeatEveryRemoval) {
+TEST_F(NfsAbandonedRequest, SlowClusterDoesNotRepeatEveryRemoval) {
   constexpr int kFileCount = 8;
   for (int index = 0; index < kFileCount; ++index)
     native_.create_file(kRootInode, std::to_string(index));
@@ -125,7 +141,7 @@ TEST_F(NfsAbandonedRequest, KnownIssueSlowClusterDoesNotRepeatEveryRemoval) {
     }
   }
   simulator_.get_network().set_conditions({});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_count, kFileCount), "delay_count");
+  EXPECT_LT(delay_count, kFileCount / 2);
 }
 
 TEST_F(NfsAbandonedRequest, IsNotOvertakenByALaterRequestOfItsConnection) {
