@@ -8,20 +8,26 @@
 namespace reelfs::nfs_client {
 
 Result<CacheOptions> parse_mount_options(std::string_view text) {
-  constexpr std::string_view kTimeoutPrefix = "actimeo=";
   CacheOptions options;
   const std::vector<std::string> words = absl::StrSplit(std::string(text), ',');
   for (const std::string& word : words) {
     uint32_t seconds = 0;
+    const auto parse_seconds = [&](std::string_view prefix) {
+      return word.starts_with(prefix) && absl::SimpleAtoi(word.substr(prefix.size()), &seconds);
+    };
     if (word == "lookupcache=none") {
       options.caches_names = false;
-    } else if (word.starts_with(kTimeoutPrefix) &&
-               absl::SimpleAtoi(word.substr(kTimeoutPrefix.size()), &seconds)) {
+    } else if (parse_seconds("actimeo=")) {
       options.file_timeouts = options.directory_timeouts = {seconds * 1s, seconds * 1s};
-    } else if (word != "defaults") {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "NFS mount option is '{}', expected defaults, lookupcache=none or actimeo=SECONDS", word);
+    } else if (parse_seconds("acregmin=")) {
+      options.file_timeouts.minimum = seconds * 1s;
+    } else if (parse_seconds("acregmax=")) {
+      options.file_timeouts.maximum = seconds * 1s;
+    } else if (word != "defaults" && word != "vers=4.2") {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "NFS mount option is '{}', expected defaults, vers=4.2, lookupcache=none, "
+                        "actimeo=SECONDS, acregmin=SECONDS or acregmax=SECONDS",
+                        word);
     }
   }
   return options;

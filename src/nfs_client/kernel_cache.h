@@ -19,7 +19,8 @@ struct CacheOptions {
   TimeoutRange directory_timeouts{30s, 60s};
 };
 
-// Accepts a comma-separated list of `defaults`, `lookupcache=none` and `actimeo=SECONDS`.
+// Accepts a comma-separated list of `defaults`, `vers=4.2`, `lookupcache=none`, `actimeo=SECONDS`,
+// `acregmin=SECONDS` and `acregmax=SECONDS`.
 Result<CacheOptions> parse_mount_options(std::string_view text);
 
 // The name, attribute, access and page caches of one mount of the Linux client, for one process. It

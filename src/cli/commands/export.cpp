@@ -74,9 +74,11 @@ CLI::App& add_export_action(CLI::App& parent, const std::string& name,
     RETURN_IF_ERROR(client->run_task(admin::confirm_map(client->get_connection())));
     if (action != nullptr) RETURN_IF_ERROR(action(*client, *arguments));
     print_exports(client->get_connection().get_map());
-    // With Linux's default options, a moved directory stays visible at its old path.
+    // With Linux's default options, a moved directory stays visible at its old path, and a delayed
+    // reply can restore an old file size, at which an append then overwrites data.
+    constexpr std::string_view kMountOptions = "vers=4.2,lookupcache=none,acregmin=0,acregmax=0";
     if (action == request_export_addition)
-      fmt::print("On a client: mount -t nfs -o lookupcache=none HOST:{} /mnt\n",
+      fmt::print("On a client: mount -t nfs -o {} HOST:{} /mnt\n", kMountOptions,
                  quote_path(arguments->path));
     return {};
   });

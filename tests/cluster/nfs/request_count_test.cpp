@@ -12,7 +12,8 @@ namespace {
 
 // Attributes expire never or always, so that no count depends on speed.
 constexpr std::array kComparedMountOptions{"actimeo=3600", "actimeo=0",
-                                           "lookupcache=none,actimeo=3600"};
+                                           "lookupcache=none,actimeo=3600",
+                                           "lookupcache=none,actimeo=3600,acregmin=0,acregmax=0"};
 // Each is a function of kGuestScript and a name in /show/shot. The mount's index replaces "{}".
 constexpr std::array<std::pair<std::string_view, std::string_view>, 15> kComparedCalls{{
     {"stat_file", "tool"},

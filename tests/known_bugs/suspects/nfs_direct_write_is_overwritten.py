@@ -2,6 +2,7 @@
 """With NFSv4.2, the reply to a stat between two direct writes lowers the size, so a buffered append overwrites the second.
 
 A proxy delays that reply, as a second connection can. --control delivers it before the second write.
+CASE=printed_options mounts as `reelfs export add` says.
 Usage: LINUX_GUEST_TOOL=... nfs_direct_write_is_overwritten.py REELFS_BINARY EMPTY_WORK_DIRECTORY [--control]
 """
 import os
@@ -15,7 +16,8 @@ def check_content(binary, work_directory, is_control):
     guest, path = cluster.start_guest(), cluster.mount_natively(0) + "/ledger"
     proxy = DelayingProxy(cluster.addresses[0])
     write_durably(path, b"")
-    guest.mount_nfs(BRIDGE_ADDRESS)
+    uses_printed_options = os.environ.get("CASE") == "printed_options"
+    guest.mount_nfs(BRIDGE_ADDRESS, options=cluster.get_printed_mount_options() if uses_printed_options else "lookupcache=none")
     writer = guest.start_process()
     direct, buffered = (writer.call_function(os.open, "/mnt/ledger", os.O_WRONLY | flag) for flag in (os.O_DIRECT, os.O_APPEND))
     writer.call_function(os.write, direct, b"AAAA")

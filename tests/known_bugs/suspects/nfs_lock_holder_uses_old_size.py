@@ -2,6 +2,7 @@
 """An NFS lock holder gets an old file size if the reply to another process's earlier stat arrives after the lock.
 
 A proxy delays that reply, as a second connection can. --control delivers it before the lock.
+CASE=printed_options mounts as `reelfs export add` says.
 Usage: LINUX_GUEST_TOOL=... nfs_lock_holder_uses_old_size.py REELFS_BINARY EMPTY_WORK_DIRECTORY [--control]
 """
 import fcntl
@@ -16,7 +17,8 @@ def check_size_under_lock(binary, work_directory, is_control):
     guest, path = cluster.start_guest(), cluster.mount_natively(0) + "/ledger"
     proxy = DelayingProxy(cluster.addresses[0])
     write_durably(path, b"AAAA")
-    guest.mount_nfs(BRIDGE_ADDRESS)
+    uses_printed_options = os.environ.get("CASE") == "printed_options"
+    guest.mount_nfs(BRIDGE_ADDRESS, options=cluster.get_printed_mount_options() if uses_printed_options else "lookupcache=none")
     holder = guest.start_process()
     descriptor = holder.call_function(os.open, "/mnt/ledger", os.O_RDWR)
     finish_stat = proxy.start_delayed_call(b"ledger", guest, os.stat, "/mnt/ledger")
