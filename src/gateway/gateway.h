@@ -98,6 +98,8 @@ class Gateway {
   MapLease& get_map_lease() { return map_lease_; }
   Authorizer& get_authorizer() { return authorizer_; }
 
+  NamespaceReader& get_namespace_reader() { return reader_; }
+
  private:
   template <typename Request>
   Task<Result<typename Request::Response>> forward_request(Request request) {

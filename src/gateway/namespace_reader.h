@@ -35,6 +35,11 @@ class NamespaceReader {
     return leased_attributes_.read_value({inode, LeaseScope::kContent});
   }
 
+  // Fails with kNotFound if `directory` was not below `export_root` in its snapshot, or that has
+  // been deleted, and with kAccessDenied if `credentials` could not search an ancestor up to
+  // `export_root`.
+  Task<Status> check_snapshot_path(const Credentials& credentials, InodeId directory,
+                                   InodeId export_root);
   Task<Result<Attributes>> read_snapshot_directory(ConfinedRequest<LookupRequest> request);
   Task<Result<ReadDirectoryResponse>> read_snapshot_directory(
       ConfinedRequest<ReadDirectoryRequest> request);
@@ -64,11 +69,6 @@ class NamespaceReader {
   // Returns nothing if the cluster has no snapshot.
   Task<Result<std::optional<Attributes>>> find_snapshot_directory(InodeId parent);
   Task<Result<metadata::EntryDetails>> look_up_snapshot(EntryName entry);
-  // Fails with kNotFound if `directory` was not below `export_root` in its snapshot, or that has
-  // been deleted, and with kAccessDenied if `credentials` could not search an ancestor up to
-  // `export_root`.
-  Task<Status> check_snapshot_path(const Credentials& credentials, InodeId directory,
-                                   InodeId export_root);
 
   // Returns the entry, with attributes if it exists.
   Task<Result<metadata::EntryDetails>> fetch_entry(NameKey key);

@@ -51,6 +51,22 @@ bool is_access_time_of_copy(const Compound& compound, const AttributeList& list)
          compound.has_later_operation(Opcode::kCopy);
 }
 
+// False if the current file is `.snapshot/NAME`, and its ancestors of that time exclude the caller.
+// LOOKUP checks the same, but a client shares the names that it has cached between its users.
+Task<Result<bool>> may_enter_snapshot(Compound& compound) {
+  const SelectedFile& file = *compound.current_file;
+  const InodeId inode = file.handle.inode;
+  if (is_snapshot_directory(inode) || get_live_inode(inode) != file.handle.snapshot_origin)
+    co_return true;
+  const Credentials credentials = compound.get_credentials();
+  const Status status = co_await retry_transient_errors([&] {
+    return compound.get_services().gateway.get_namespace_reader().check_snapshot_path(
+        credentials, inode, compound.get_export_root());
+  });
+  if (metadata::has_transient_error(status)) co_return make_error(status.error());
+  co_return status.has_value();
+}
+
 Task<> run_owner_lookup(NodeServices& node, OwnerKind kind, std::string name,
                         Future<Result<uint32_t>> id) {
   auto resolve_name = [lookup = node.look_up_owner, kind, name = std::move(name)] {
@@ -106,11 +122,12 @@ Task<Result<FileSystemUsage>> read_usage_for(Compound& compound, Bitmap attribut
 Task<Status> execute_operation(Compound& compound, const AccessOperation& operation) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await compound.read_current_attributes());
   const bool is_directory = attributes.type == FileType::kDirectory;
+  CO_ASSIGN_OR_RETURN(const bool is_reachable, co_await may_enter_snapshot(compound));
   AccessOperation::Response response;
   const auto evaluate_rights = [&](uint32_t rights, uint8_t access_mask) {
     rights &= operation.rights;
     response.supported_rights |= rights;
-    if (rights != 0 && compound.check_access(attributes, access_mask))
+    if (rights != 0 && is_reachable && compound.check_access(attributes, access_mask))
       response.granted_rights |= rights;
   };
   constexpr uint32_t kWriteRights = AccessOperation::kModify | AccessOperation::kExtend;
