@@ -22,7 +22,7 @@ enum class Table : uint8_t {
   kCommitRecord = 9,         // term, counter: CommitRecord
   kAdoptionCounter = 10,     // none: AdoptionNumber
   kActivePartition = 11,     // directory: rpc::Empty
-  kOrphan = 12,              // inode: rpc::Empty
+  kOrphan = 12,              // inode: OrphanRow
   kLeasedDirectory = 13,     // directory, and 1 for LeaseScope::kPath: LeasedDirectoryRow
   kLeaseBroker = 14,         // incarnation: BrokerId
   kBrokerRegistration = 15,  // node, lane: RegistrationRow
@@ -55,10 +55,11 @@ enum class Table : uint8_t {
   kUnfencedHomeShard = 72,   // home shard: uint64_t, see EndSessionsRequest::recovery_nonce
   kSessionRecovery = 73,     // none: uint64_t, the same for the last completed request
   // Tables 96 to 127 belong to NFS clients.
-  kNfsClient = 96,           // session: ClientRow
-  kNfsFileStates = 97,       // inode, session: FileStates
-  kNfsReservation = 98,      // inode, state number: SessionId
-  kNfsPendingMutation = 99,  // session, hash of the request id: RefuseRequest
+  kNfsClient = 96,            // session: ClientRow
+  kNfsFileStates = 97,        // inode, session: FileStates
+  kNfsReservation = 98,       // inode, state number: SessionId
+  kNfsPendingMutation = 99,   // session, hash of the request id: RefuseRequest
+  kNfsReclaimableOpen = 100,  // boot, inode: WallTime
   // Tables 128 and 129 belong to snapshots.
   kSnapshotState = 128,  // none: SnapshotState
   kHistory = 129,        // the row's key, epoch: std::optional<Bytes>

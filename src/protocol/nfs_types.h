@@ -55,6 +55,7 @@ enum class NfsStatus : uint32_t {
   kSymlink = 10029,
   kAttributeNotSupported = 10032,
   kNoGrace = 10033,
+  kBadReclaim = 10034,
   kBadXdr = 10036,
   kLocksHeld = 10037,
   kOpenMode = 10038,

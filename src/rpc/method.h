@@ -4,7 +4,7 @@
 // A request with a large response also has `size_t estimate_response_size() const`.
 //
 // Method ranges: 1-98 raft, 99 relay, 100-199 controller and administration, 200-299 chunk,
-// 300-399 file system operations, 400-499 between gateways and metadata shards, 500-599 NFS state.
+// 300-399 file system operations, 400-499 between gateways and metadata shards, 500-619 NFS state.
 #pragma once
 
 #include <cstdint>

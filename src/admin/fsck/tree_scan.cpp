@@ -9,6 +9,7 @@
 
 #include "admin/fsck/inode_index.h"
 #include "metadata/directory_rows.h"
+#include "metadata/orphan_row.h"
 
 namespace reelfs::admin::fsck {
 namespace {
@@ -94,8 +95,8 @@ class TreeScanner {
           if (row.type == FileType::kDirectory) ++result_.directory_count;
           if (row.link_count == 0) unlinked_inodes.insert(inode);
         }));
-    CO_RETURN_IF_ERROR(co_await context_.scan_table<rpc::Empty>(
-        shard, Table::kOrphan, 1, [&](std::string_view key, rpc::Empty /*row*/) {
+    CO_RETURN_IF_ERROR(co_await context_.scan_table<metadata::OrphanRow>(
+        shard, Table::kOrphan, 1, [&](std::string_view key, metadata::OrphanRow /*row*/) {
           const InodeId inode = parse_inode(key);
           if (unlinked_inodes.erase(inode) > 0 || !index_.contains_inode(inode)) return;
           add_suspect(DamageKind::kWrongLinkCount, {locate_inode(inode)},

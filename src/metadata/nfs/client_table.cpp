@@ -45,7 +45,7 @@ Task<Status> ClientTable::load_clients() {
 Task<Status> ClientTable::purge_ended_clients() {
   std::vector<SessionId> ended;
   for (const auto& [id, client] : clients_) {
-    if (registry_.has_session_ended(id)) ended.push_back(id);
+    if (registry_.has_session_ended(id) && !opens_.has_opens(id)) ended.push_back(id);
   }
   const auto erase_page = [&](storage::View& view) -> Status {
     for (size_t count = 0; count < kClientsPerPurgeStep && !ended.empty(); ++count) {
@@ -63,6 +63,21 @@ Task<Status> ClientTable::purge_ended_clients() {
     CO_RETURN_IF_ERROR(co_await leader_.get_leadership().execute_step(erase_page));
   }
   co_return Status();
+}
+
+bool ClientTable::has_ended_client(const ClientOwner& owner) const {
+  const auto [begin, end] = clients_by_owner_.equal_range(owner);
+  return std::any_of(begin, end,
+                     [&](const auto& entry) { return registry_.has_session_ended(entry.second); });
+}
+
+std::optional<BootId> ClientTable::find_boot(SessionId id) const {
+  const auto position = clients_.find(id);
+  if (position == clients_.end()) return std::nullopt;
+  const ClientRow& row = position->second.row;
+  return BootId(
+      compute_keyed_hash(leader_.get_router().get_map().name_hash_key,
+                         fmt::format("{} {} {}", row.owner[0], row.owner[1], row.verifier)));
 }
 
 ClientTable::Client* ClientTable::find_client(storage::View& view, SessionId id) {
@@ -330,6 +345,21 @@ Task<Result<rpc::Empty>> ClientTable::handle_request(CompleteReclaimRequest requ
           return make_error(NfsStatus::kCompleteAlready);
         }
         store_client(view, request.id.session);
+        return rpc::Empty();
+      });
+}
+
+Task<Result<rpc::Empty>> ClientTable::handle_request(CheckReclaimRequest request) {
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<rpc::Empty> {
+        const Client* const client = find_client(view, request.client);
+        if (client == nullptr) return make_error(ErrorCode::kSessionExpired);
+        if (client->row.has_completed_reclaim) return make_error(NfsStatus::kNoGrace);
+        // After this status Linux fails the descriptors of the open, instead of opening it anew.
+        if ((request.share_access & kNfsShareWrite) != 0 &&
+            !ReclaimTable::contains_inode(view, find_boot(request.client).value(), request.inode)) {
+          return make_error(NfsStatus::kIoError);
+        }
         return rpc::Empty();
       });
 }

@@ -9,6 +9,7 @@
 
 #include "metadata/nfs/messages.h"
 #include "metadata/nfs/open_table.h"
+#include "metadata/nfs/reclaim_table.h"
 #include "runtime/task.h"
 #include "storage/view.h"
 
@@ -41,8 +42,11 @@ class ClientTable {
       : leader_(leader), registry_(registry), opens_(opens) {}
 
   Task<Status> load_clients();
-  // Erases the records whose sessions have ended.
+  // Erases the records whose sessions have ended and whose opens are purged.
   Task<Status> purge_ended_clients();
+  [[nodiscard]] bool has_ended_client(const ClientOwner& owner) const;
+  // Also finds an ended client until its record is purged.
+  [[nodiscard]] std::optional<BootId> find_boot(SessionId id) const;
 
   Task<Result<ExchangeIdResponse>> handle_request(ExchangeIdRequest request);
   Task<Result<SessionRecord>> handle_request(CreateNfsSessionRequest request);
@@ -53,6 +57,7 @@ class ClientTable {
   Task<Result<rpc::Empty>> handle_request(DestroyNfsSessionRequest request);
   Task<Result<rpc::Empty>> handle_request(DestroyClientRequest request);
   Task<Result<rpc::Empty>> handle_request(CompleteReclaimRequest request);
+  Task<Result<rpc::Empty>> handle_request(CheckReclaimRequest request);
 
   // Both are the last reads of a step, and fail with kSessionExpired for a client that has ended.
   Result<ConnectionEpoch> get_connection_epoch(storage::View& view, SessionId id);

@@ -115,6 +115,13 @@ file::LockList list_restoring_changes(file::LockList locks, FileLock range) {
 
 }  // namespace
 
+Result<rpc::Empty> FileStates::admit_reopening(LockOwnerId owner) {
+  if (std::ranges::count(refused_owners, owner) > 0) return rpc::Empty();
+  if (refused_owners.size() == kMaximumOpensPerFile) refused_owners.erase(refused_owners.begin());
+  if (!opens.empty()) refused_owners.push_back(owner);
+  return make_error(ErrorCode::kStaleInode);
+}
+
 Result<AddOpenResponse> FileStates::add_open(const AddOpenRequest& request) {
   AddOpenResponse response;
   auto open = std::ranges::find_if(opens, [&](const OpenState& existing) {
@@ -267,6 +274,15 @@ Status FileStates::free_lock_state(const NfsStateId& state) {
   if (lock_state->may_hold_locks()) return make_error(NfsStatus::kLocksHeld);
   lock_states.erase(lock_states.begin() + (lock_state - lock_states.data()));
   return {};
+}
+
+bool FileStates::has_open(uint32_t share_access) const {
+  return std::ranges::any_of(
+      opens, [&](const OpenState& open) { return (open.mode.access & share_access) != 0; });
+}
+
+bool FileStates::may_hold_locks() const {
+  return std::ranges::any_of(lock_states, &LockState::may_hold_locks);
 }
 
 bool FileStates::has_share_conflict(const OpenState& open) const {

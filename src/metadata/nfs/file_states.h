@@ -34,13 +34,19 @@ struct LockState {
   }
 };
 
-// The methods that fail change nothing, except record_lock for an overtaken lock.
+// The methods that fail change nothing, except admit_reopening, and record_lock for an overtaken
+// lock.
 struct FileStates {
   std::vector<OpenState> opens;
   std::vector<LockState> lock_states;
   // The numbers of the opens that have ever denied access.
   std::vector<uint32_t> reserving_numbers;
+  // The open owners that admit_reopening has refused. From feature version 4.
+  std::vector<LockOwnerId> refused_owners;
 
+  // Fails with kStaleInode without an open, and the first time for each owner. Linux then discards
+  // a name that another mount of the machine has removed, but repeats an open through /proc.
+  Result<rpc::Empty> admit_reopening(LockOwnerId owner);
   Result<AddOpenResponse> add_open(const AddOpenRequest& request);
   void undo_open(const AddOpenResponse& added);
   Result<NfsStateId> downgrade_open(const NfsStateId& state, ShareMode mode);
@@ -53,6 +59,9 @@ struct FileStates {
   Result<NfsStateId> record_lock(const RecordLockRequest& request);
   Result<file::LockList> undo_lock(const UndoLockRequest& request);
   Status free_lock_state(const NfsStateId& state);
+  // True if an open has any bit of `share_access`.
+  [[nodiscard]] bool has_open(uint32_t share_access) const;
+  [[nodiscard]] bool may_hold_locks() const;
   // True if an open with another number than `open` conflicts with it.
   [[nodiscard]] bool has_share_conflict(const OpenState& open) const;
 };

@@ -2,6 +2,7 @@
 
 #include "metadata/nfs/client_step.h"
 #include "metadata/nfs/leader_state.h"
+#include "metadata/orphan_row.h"
 #include "metadata/service.h"
 #include "metadata/session/leader_state.h"
 
@@ -16,6 +17,20 @@ void register_table_handlers(MetadataService& service) {
    ...);
 }
 
+template <typename Request>
+Task<Result<typename Request::Response>> call_leader_state(ShardLeader& leader, Request request) {
+  return leader.get_nfs().handle_request(std::move(request));
+}
+
+Task<Result<SessionId>> read_remover(ShardLeader& leader, ReadRemoverRequest request) {
+  co_return co_await leader.read_inode(
+      request.inode, [&](storage::View& view) -> Result<SessionId> {
+        return view.get_row<OrphanRow>(Key(Table::kOrphan, request.inode.value))
+            .value_or(OrphanRow())
+            .remover;
+      });
+}
+
 Task<Result<Bytes>> record_first_result(ShardLeader& leader, PinResultRequest request) {
   co_return co_await mutate_client_state(leader, leader.get_sessions().get_registry(), request.id,
                                          [&](storage::View& /*view*/) { return request.result; });
@@ -24,17 +39,20 @@ Task<Result<Bytes>> record_first_result(ShardLeader& leader, PinResultRequest re
 }  // namespace
 
 void register_handlers(MetadataService& service) {
-  register_table_handlers<&LeaderState::get_clients, ExchangeIdRequest, CreateNfsSessionRequest,
-                          LoadSessionRequest, RenewSessionsRequest, CheckpointSlotRequest,
-                          UpdateCallbackStateRequest, DestroyNfsSessionRequest,
-                          DestroyClientRequest, CompleteReclaimRequest>(service);
-  register_table_handlers<&LeaderState::get_opens, AddOpenRequest, FailOpenRequest,
-                          CheckShareRequest, ResolveShareCheckRequest, ReleaseShareRequest,
-                          DowngradeOpenRequest, CloseOpenRequest, CheckStatesRequest,
-                          PrepareLockRequest, RecordLockRequest, UndoLockRequest, FreeStateRequest,
-                          FindHeldInodesRequest, HasOpenRequest, ListOpensRequest>(service);
+  register_table_handlers<&LeaderState::get_clients, CreateNfsSessionRequest, LoadSessionRequest,
+                          RenewSessionsRequest, CheckpointSlotRequest, UpdateCallbackStateRequest,
+                          DestroyNfsSessionRequest, DestroyClientRequest, CheckReclaimRequest>(
+      service);
+  register_table_handlers<
+      &LeaderState::get_opens, AddOpenRequest, FailOpenRequest, AdmitReopeningRequest,
+      CheckShareRequest, ResolveShareCheckRequest, ReleaseShareRequest, DowngradeOpenRequest,
+      CloseOpenRequest, CheckStatesRequest, PrepareLockRequest, RecordLockRequest, UndoLockRequest,
+      FreeStateRequest, FindHeldInodesRequest, HasOpenRequest, ListOpensRequest>(service);
   register_table_handlers<&LeaderState::get_pending_mutations, AttachConnectionRequest,
                           AnnounceMutationRequest>(service);
+  service.register_handler(&call_leader_state<ExchangeIdRequest>);
+  service.register_handler(&call_leader_state<CompleteReclaimRequest>);
+  service.register_handler(&read_remover);
   service.register_handler(&record_first_result);
 }
 

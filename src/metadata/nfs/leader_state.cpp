@@ -10,21 +10,56 @@ Task<Status> LeaderState::recover_state() {
   }
   CO_RETURN_IF_ERROR(co_await clients_.load_clients());
   CO_RETURN_IF_ERROR(co_await opens_.load_indexes());
+  CO_RETURN_IF_ERROR(co_await reclaims_.load_index());
   CO_RETURN_IF_ERROR(co_await pending_mutations_.load_mutations());
   leader_.spawn_task(run_purges());
   leader_.spawn_task(pending_mutations_.run_timeouts());
   co_return Status();
 }
 
+Task<Result<ExchangeIdResponse>> LeaderState::handle_request(ExchangeIdRequest request) {
+  CO_ASSIGN_OR_RETURN(const ExchangeIdResponse response, co_await clients_.handle_request(request));
+  if (clients_.has_ended_client(request.owner)) CO_RETURN_IF_ERROR(co_await purge_ended_clients());
+  co_return response;
+}
+
+Task<Result<rpc::Empty>> LeaderState::handle_request(CompleteReclaimRequest request) {
+  CO_RETURN_IF_ERROR(co_await clients_.handle_request(request));
+  if (const std::optional<BootId> boot = clients_.find_boot(request.id.session))
+    CO_RETURN_IF_ERROR(co_await reclaims_.erase_boot(*boot));
+  co_return rpc::Empty();
+}
+
 Task<Status> LeaderState::run_purges() {
-  uint64_t purged_version = 0;
   while (true) {
     co_await sleep_for(leader_.get_options().sessions.tick_interval);
     CO_RETURN_IF_ERROR(co_await opens_.purge_reservations());
-    const uint64_t version = registry_.get_expiry_version();
-    if (std::exchange(purged_version, version) == version) continue;
-    CO_RETURN_IF_ERROR(co_await opens_.purge_opens());
-    CO_RETURN_IF_ERROR(co_await clients_.purge_ended_clients());
+    CO_RETURN_IF_ERROR(co_await purge_ended_clients());
+    CO_RETURN_IF_ERROR(co_await reclaims_.erase_expired_boots());
+  }
+}
+
+Task<Status> LeaderState::purge_ended_clients() {
+  const Semaphore::Permit permit = co_await purge_mutex_.acquire();
+  const uint64_t version = registry_.get_expiry_version();
+  if (purged_expiry_version_ == version) co_return Status();
+  CO_RETURN_IF_ERROR(
+      co_await opens_.purge_opens(std::bind_front(&LeaderState::update_reclaim_table, this)));
+  CO_RETURN_IF_ERROR(co_await clients_.purge_ended_clients());
+  purged_expiry_version_ = version;
+  co_return Status();
+}
+
+void LeaderState::update_reclaim_table(storage::View& view, SessionId client, InodeId inode,
+                                       const FileStates& states) {
+  const std::optional<BootId> boot = clients_.find_boot(client);
+  if (!boot) return;
+  if (states.may_hold_locks()) {
+    // A client of this boot that ended earlier may have left a row.
+    reclaims_.erase_inode(view, *boot, inode);
+  } else if (states.has_open(kNfsShareWrite) &&
+             leader_.get_router().get_map().feature_version >= kFeatureVersion4) {
+    reclaims_.add_inode(view, *boot, inode);
   }
 }
 

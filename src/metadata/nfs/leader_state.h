@@ -3,6 +3,8 @@
 #include "metadata/nfs/client_table.h"
 #include "metadata/nfs/open_table.h"
 #include "metadata/nfs/pending_mutations.h"
+#include "metadata/nfs/reclaim_table.h"
+#include "runtime/semaphore.h"
 
 namespace reelfs::metadata::nfs {
 
@@ -20,18 +22,28 @@ class LeaderState {
   // Follows the recovery of the sessions.
   Task<Status> recover_state();
 
+  // Answers when the ReclaimTable includes the opens of the machine's ended clients.
+  Task<Result<ExchangeIdResponse>> handle_request(ExchangeIdRequest request);
+  Task<Result<rpc::Empty>> handle_request(CompleteReclaimRequest request);
+
   ClientTable& get_clients() { return clients_; }
   OpenTable& get_opens() { return opens_; }
   PendingMutations& get_pending_mutations() { return pending_mutations_; }
 
  private:
   Task<Status> run_purges();
+  Task<Status> purge_ended_clients();
+  void update_reclaim_table(storage::View& view, SessionId client, InodeId inode,
+                            const FileStates& states);
 
   LeaderContext& leader_;
   const session::SessionRegistry& registry_;
   OpenTable opens_;
   ClientTable clients_;
   PendingMutations pending_mutations_;
+  ReclaimTable reclaims_{leader_};
+  Semaphore purge_mutex_{1};
+  uint64_t purged_expiry_version_ = 0;
 };
 
 }  // namespace reelfs::metadata::nfs

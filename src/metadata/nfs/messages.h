@@ -166,6 +166,17 @@ struct CompleteReclaimRequest {
   RequestId id;
 };
 
+// Fails with NFS4ERR_NO_GRACE after CompleteReclaimRequest, and with NFS4ERR_IO if share_access
+// includes writing and the ReclaimTable lacks `inode`. From feature version 4.
+struct CheckReclaimRequest {
+  static constexpr MethodId kMethod{600};
+  using Response = rpc::Empty;
+
+  SessionId client;
+  InodeId inode;
+  uint32_t share_access = 0;
+};
+
 // Returns the `result` of the first copy of the request, so that a read on which a later mutation
 // depends has the same result in every execution of a compound.
 struct PinResultRequest {
@@ -246,6 +257,25 @@ struct FailOpenRequest {
 
   RequestId id;
   Error error;
+};
+
+// Sent to the inode's shard. Returns OrphanRow::remover, or SessionId(). From feature version 4.
+struct ReadRemoverRequest {
+  static constexpr MethodId kMethod{601};
+  using Response = SessionId;
+
+  InodeId inode;
+};
+
+// Precedes an open of an inode without links; see FileStates::admit_reopening. From feature
+// version 4.
+struct AdmitReopeningRequest {
+  static constexpr MethodId kMethod{602};
+  using Response = rpc::Empty;
+
+  RequestId id;
+  InodeId inode;
+  LockOwnerId owner;
 };
 
 struct HoldQuery {

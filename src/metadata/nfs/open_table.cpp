@@ -5,7 +5,9 @@
 namespace reelfs::metadata::nfs {
 namespace {
 
-constexpr size_t kOpensPerPurgeStep = 512;
+// Each row that is not cached restarts the step.
+constexpr size_t kStatesPerPurgeStep = 64;
+constexpr size_t kReservationsPerPurgeStep = 512;
 
 Key make_states_key(InodeId inode, SessionId client) {
   return {Table::kNfsFileStates, inode.value, client.value};
@@ -32,7 +34,7 @@ Task<Status> OpenTable::load_indexes() {
   co_return Status();
 }
 
-Task<Status> OpenTable::purge_opens() {
+Task<Status> OpenTable::purge_opens(PurgeCallback on_purge) {
   const auto has_ended = [&](const auto& entry) {
     return registry_.has_session_ended(entry.first);
   };
@@ -42,7 +44,13 @@ Task<Status> OpenTable::purge_opens() {
     if (registry_.has_session_ended(hold.second)) ended.push_back(hold);
   }
   const auto erase_page = [&](storage::View& view) -> Status {
-    for (size_t count = 0; count < kOpensPerPurgeStep && !ended.empty(); ++count) {
+    std::vector<FileStates> page;
+    for (auto hold = ended.rbegin(); hold != ended.rend() && page.size() < kStatesPerPurgeStep;
+         ++hold)
+      page.push_back(load_states(view, *hold));
+    for (const FileStates& states : page) {
+      const auto [inode, client] = ended.back();
+      on_purge(view, client, inode, states);
       store_states(view, ended.back(), {});
       ended.pop_back();
     }
@@ -59,7 +67,7 @@ Task<Status> OpenTable::purge_reservations() {
   co_return co_await leader_.get_leadership().evaluate_step([&](storage::View& view) -> Status {
     std::vector<Reservation> ended;
     for (const auto& [reservation, client] : reservations_) {
-      if (ended.size() == kOpensPerPurgeStep) break;
+      if (ended.size() == kReservationsPerPurgeStep) break;
       if (leader_.get_expired_sessions().contains_session(view, client))
         ended.push_back(reservation);
     }
@@ -136,6 +144,12 @@ Task<Result<AddOpenResponse>> OpenTable::handle_request(FailOpenRequest request)
                                          [&](storage::View& /*view*/) -> Result<AddOpenResponse> {
                                            return make_error(request.error);
                                          });
+}
+
+Task<Result<rpc::Empty>> OpenTable::handle_request(AdmitReopeningRequest request) {
+  return change_states(request.id, request.inode, [request](FileStates& states) {
+    return states.admit_reopening(request.owner);
+  });
 }
 
 Task<Result<bool>> OpenTable::handle_request(CheckShareRequest request) {
@@ -253,9 +267,7 @@ Task<Result<std::vector<OpenState>>> OpenTable::handle_request(ListOpensRequest 
 Task<Result<bool>> OpenTable::handle_request(HasOpenRequest request) {
   return leader_.get_leadership().execute_step([request](storage::View& view) -> Result<bool> {
     const auto states = view.get_row<FileStates>(make_states_key(request.inode, request.client));
-    return states && std::ranges::any_of(states->opens, [&](const OpenState& open) {
-             return (open.mode.access & request.share_access) != 0;
-           });
+    return states && states->has_open(request.share_access);
   });
 }
 

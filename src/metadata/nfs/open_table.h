@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <functional>
 #include <utility>
 #include <vector>
 
@@ -26,8 +27,10 @@ class OpenTable {
       : leader_(leader), registry_(registry) {}
 
   Task<Status> load_indexes();
+  // Runs in the step that erases the states of a client on an inode, after its last read.
+  using PurgeCallback = std::function<void(storage::View&, SessionId, InodeId, const FileStates&)>;
   // Erases the opens of the clients that have ended.
-  Task<Status> purge_opens();
+  Task<Status> purge_opens(PurgeCallback on_purge);
   // Erases the marks of the clients, of any home shard, that have ended.
   Task<Status> purge_reservations();
 
@@ -37,6 +40,7 @@ class OpenTable {
 
   Task<Result<AddOpenResponse>> handle_request(AddOpenRequest request);
   Task<Result<AddOpenResponse>> handle_request(FailOpenRequest request);
+  Task<Result<rpc::Empty>> handle_request(AdmitReopeningRequest request);
   Task<Result<bool>> handle_request(CheckShareRequest request);
   Task<Result<rpc::Empty>> handle_request(ResolveShareCheckRequest request);
   Task<Result<rpc::Empty>> handle_request(ReleaseShareRequest request);

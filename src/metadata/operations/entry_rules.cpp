@@ -68,9 +68,9 @@ Task<Status> check_removal(Planner& planner, const Credentials& credentials,
   co_return {};
 }
 
-Task<Status> plan_link_removal(Planner& planner, const EntryTarget& target) {
+Task<Status> plan_link_removal(Planner& planner, const EntryTarget& target, SessionId remover) {
   Plan& plan = planner.get_plan();
-  planner.add_to_link_count(target, -1);
+  planner.add_to_link_count(target, -1, /*directory=*/{}, remover);
   if (target.type != FileType::kDirectory) co_return {};
   CO_ASSIGN_OR_RETURN(const InodeSnapshot directory, co_await planner.read_target(target));
   CO_ASSIGN_OR_RETURN(

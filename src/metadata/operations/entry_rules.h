@@ -14,6 +14,6 @@ Task<Status> check_removal(Planner& planner, const Credentials& credentials,
                            const ObservedEntry& entry);
 // Plans the loss of the link `target`, whose entry the caller removes or replaces. A directory must
 // be empty.
-Task<Status> plan_link_removal(Planner& planner, const EntryTarget& target);
+Task<Status> plan_link_removal(Planner& planner, const EntryTarget& target, SessionId remover = {});
 
 }  // namespace reelfs::metadata

@@ -171,9 +171,13 @@ void Planner::set_entry(const ObservedEntry& entry, const std::optional<EntryTar
   plan_.add_effect(get_home_shard(directory), SetIdleCounters{directory, entry.shard});
 }
 
-void Planner::add_to_link_count(const EntryTarget& target, int32_t increment, InodeId directory) {
+void Planner::add_to_link_count(const EntryTarget& target, int32_t increment, InodeId directory,
+                                SessionId remover) {
   AddToLinkCount effect{target.inode, increment, directory};
-  if (records_links_) effect.link = target.link;
+  if (records_links_) {
+    effect.link = target.link;
+    effect.remover = remover;
+  }
   plan_.add_effect(get_home_shard(target.inode), effect);
 }
 

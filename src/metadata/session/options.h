@@ -31,6 +31,11 @@ struct Options {
   // What the sessions of one credential name with the role kClient may have on one home shard.
   size_t session_limit_per_name = 16384;
   size_t held_inode_limit_per_name = size_t{1} << 24;
+  // How long the machine of an ended NFS client may reclaim its opens for writing, and on how many
+  // inodes. Both limits are positive.
+  Duration nfs_reclaim_timeout = std::chrono::days(7);
+  size_t nfs_reclaim_limit_per_client = size_t{1} << 16;
+  size_t nfs_reclaim_limit_per_shard = size_t{1} << 19;
   // The number of orphans that share one report round.
   size_t orphan_batch_size = 1 << 20;
 };

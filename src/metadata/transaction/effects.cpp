@@ -6,6 +6,7 @@
 
 #include "metadata/damage.h"
 #include "metadata/links/link_rows.h"
+#include "metadata/orphan_row.h"
 #include "metadata/request_records.h"
 #include "runtime/test_hooks.h"
 
@@ -78,7 +79,7 @@ class EffectWriter {
         view_.erase_row(Key(Table::kOrphan, effect.inode.value));
       }
       row.link_count += effect.increment;
-      if (row.link_count == 0) add_orphan(effect.inode);
+      if (row.link_count == 0) add_orphan(effect.inode, {effect.remover});
       if (row.type != FileType::kDirectory) update_link_directories(effect, row);
     });
   }
@@ -206,7 +207,7 @@ class EffectWriter {
     if (effect.link_count > 0) {
       view_.erase_row(orphan_key);
     } else {
-      view_.put_row(orphan_key, rpc::Empty());
+      view_.put_row(orphan_key, OrphanRow());
       has_added_orphan_ = true;
     }
   }
@@ -234,8 +235,8 @@ class EffectWriter {
     }
   }
 
-  void add_orphan(InodeId inode) {
-    view_.insert_row(Key(Table::kOrphan, inode.value), rpc::Empty());
+  void add_orphan(InodeId inode, const OrphanRow& row = {}) {
+    view_.insert_row(Key(Table::kOrphan, inode.value), row);
     has_added_orphan_ = true;
   }
 

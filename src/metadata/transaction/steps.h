@@ -86,6 +86,8 @@ struct AddToLinkCount {
   InodeId link_directory;
   // The added, moved or removed link. From feature version 4.
   std::optional<LinkId> link;
+  // See OrphanRow.
+  SessionId remover;
 };
 // Records the directory of an existing link, and changes no attribute. From feature version 4.
 struct RecordLink {

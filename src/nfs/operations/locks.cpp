@@ -147,7 +147,12 @@ Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparatio
 Task<Status> execute_operation(Compound& compound, const LockOperation& operation) {
   CO_ASSIGN_OR_RETURN(const FileLock lock,
                       make_file_lock(compound, operation.type, operation.offset, operation.length));
-  if (operation.is_reclaim) co_return make_error(NfsStatus::kNoGrace);
+  // The locks of an ended client are lost. After NFS4ERR_NO_GRACE, Linux would stop reclaiming, and
+  // open its remaining files anew, also those that it must not write.
+  if (operation.is_reclaim) {
+    co_return make_error(compound.get_session().has_completed_reclaim() ? NfsStatus::kNoGrace
+                                                                        : NfsStatus::kBadReclaim);
+  }
   home::PrepareLockRequest preparation{.state = operation.state};
   if (operation.is_new_owner) {
     preparation.new_owner = hash_state_owner(compound.get_map(), operation.owner);

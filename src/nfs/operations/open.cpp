@@ -24,21 +24,23 @@ DelegationRefusal refuse_delegation(uint32_t share_access) {
   return {DelegationRefusal::Kind::kWithReason, reason};
 }
 
+bool opens_current_file(const OpenOperation& operation) {
+  return operation.claim == Claim::kHandle || operation.claim == Claim::kReclaim;
+}
+
 Status check_open_arguments(const OpenOperation& operation) {
   constexpr uint32_t kAccessFlags = kNfsShareBoth | OpenOperation::kDelegationPreferenceMask |
                                     OpenOperation::kDelegationSignalMask;
   if ((operation.share_access & kNfsShareBoth) == 0 ||
       (operation.share_access & ~kAccessFlags) != 0 || operation.share_deny > kNfsShareBoth ||
-      (operation.should_create && operation.claim == Claim::kHandle)) {
+      (operation.should_create && opens_current_file(operation))) {
     return make_error(NfsStatus::kInvalidArgument);
   }
   switch (operation.claim) {
     case Claim::kName:
     case Claim::kHandle:
-      return {};
-    // State survives the failure of a node, so there is never anything to reclaim.
     case Claim::kReclaim:
-      return make_error(NfsStatus::kNoGrace);
+      return {};
     case Claim::kDelegationByName:
     case Claim::kDelegationByHandle:
       return make_error(NfsStatus::kBadStateId);
@@ -57,7 +59,9 @@ class OpenExecution {
   Task<Status> open_file() {
     CO_RETURN_IF_ERROR(check_open_arguments(operation_));
     CO_ASSIGN_OR_RETURN(const FileHandle start, compound_.get_current_handle());
-    if (!compound_.get_session().has_completed_reclaim()) {
+    if (operation_.claim == Claim::kReclaim) {
+      CO_RETURN_IF_ERROR(co_await check_reclaim(start.inode));
+    } else if (!compound_.get_session().has_completed_reclaim()) {
       CO_RETURN_IF_ERROR(co_await check_reclaim_is_complete());
     }
     Result<Attributes> found = co_await find_file();
@@ -97,6 +101,7 @@ class OpenExecution {
     compound_.current_file = file;
     const uint32_t flags =
         OpenOperation::kHasPosixLocks |
+        (preserves_unlinked_files() ? OpenOperation::kPreservesUnlinked : 0) |
         (compound_.get_session().get_record().callbacks ? OpenOperation::kMayNotifyLock : 0);
     compound_.get_output().write_values(
         OpenOperation::Response{state, co_await change.take_value(), flags, set_attributes_,
@@ -112,15 +117,41 @@ class OpenExecution {
     co_return session->has_completed_reclaim() ? Status() : make_error(NfsStatus::kGrace);
   }
 
+  // State survives the failure of a node, so a machine reclaims only the opens of an ended client.
+  Task<Result<rpc::Empty>> check_reclaim(InodeId inode) {
+    if (compound_.get_map().feature_version < kFeatureVersion4)
+      co_return make_error(NfsStatus::kNoGrace);
+    // A resend may follow RECLAIM_COMPLETE.
+    co_return co_await compound_.record_first_result(co_await compound_.call_home(
+        home::CheckReclaimRequest{compound_.get_client(), inode, mode_.access}));
+  }
+
+  [[nodiscard]] bool preserves_unlinked_files() const {
+    return compound_.get_map().feature_version >= kFeatureVersion4;
+  }
+
+  // Linux opens an outdated name and /proc/PID/fd/N with the same request, and looks the name up
+  // again after NFS4ERR_STALE. So only the machine that has removed a file may reopen it.
+  Task<Result<rpc::Empty>> admit_unlinked_file(InodeId inode) {
+    if (!preserves_unlinked_files()) co_return make_error(NfsStatus::kStale);
+    CO_ASSIGN_OR_RETURN(const SessionId remover,
+                        co_await call_shard(compound_.get_services().router, get_home_shard(inode),
+                                            home::ReadRemoverRequest{inode}));
+    if (remover != compound_.get_client()) co_return make_error(NfsStatus::kStale);
+    co_return co_await compound_.call_home(
+        home::AdmitReopeningRequest{compound_.make_request_id(OperationPhase::kPrepare), inode,
+                                    hash_state_owner(compound_.get_map(), operation_.owner)});
+  }
+
   // Returns a regular file that the caller may open.
   Task<Result<Attributes>> find_file() {
     Attributes attributes;
-    if (operation_.claim == Claim::kHandle) {
+    if (opens_current_file(operation_)) {
       CO_RETURN_IF_ERROR(compound_.take_refusal());
       CO_RETURN_IF_ERROR(compound_.get_current_regular_file());
       CO_ASSIGN_OR_RETURN(attributes, co_await compound_.read_current_attributes());
-      // The client looks the name up again.
-      if (attributes.link_count == 0) co_return make_error(NfsStatus::kStale);
+      if (attributes.link_count == 0 && operation_.claim == Claim::kHandle)
+        CO_RETURN_IF_ERROR(co_await admit_unlinked_file(attributes.inode));
     } else {
       CO_ASSIGN_OR_RETURN(attributes, co_await find_by_name());
     }

@@ -50,6 +50,7 @@ struct OpenOperation {
   static constexpr uint32_t kDelegationSignalMask = 0x30000;
   // Flags of the result.
   static constexpr uint32_t kHasPosixLocks = 4;
+  static constexpr uint32_t kPreservesUnlinked = 8;
   static constexpr uint32_t kMayNotifyLock = 0x20;
 
   enum class CreateMode : uint32_t { kUnchecked, kGuarded, kExclusive, kExclusiveWithAttributes };

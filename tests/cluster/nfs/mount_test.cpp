@@ -99,7 +99,7 @@ TEST_F(NfsMountTest, PrintedMountLineShowsAMovedShotOnlyAtItsNewPath) {
   });
   EXPECT_TRUE(run_in_guest("/", R"sh(
     common=nosharecache,addr=10.0.2.2,$(grep -oE '\bport=[0-9]+' /proc/mounts),actimeo=3600
-    mount --mkdir -t nfs4 -o "vers=4.2,$common,$(<options)" 10.0.2.2:/ /run/printed
+    mount --mkdir -t nfs4 -o "$common,$(<options)" 10.0.2.2:/ /run/printed
     mount --mkdir -t nfs4 -o "vers=4.2,$common" 10.0.2.2:/ /run/cached
     move_shot() {
       echo "$1 $2" >next-move
@@ -202,6 +202,28 @@ TEST_F(NfsMountTest, HolesAndExtendedAttributesUseTheServerAndCopiesTheClient) {
   )sh"));
 }
 
+TEST_P(NfsVersionTest, RemovedOpenFileIsReachedByItsDescriptorButNotByItsName) {
+  EXPECT_TRUE(run_in_guest("/", R"sh(
+    mount -t nfs4 -o "nosharecache,$(findmnt -t nfs4 -no FS-OPTIONS /mnt)" 10.0.2.2:/ /media
+    mkdir /mnt/job
+    exec 5<>/mnt/job/scratch 6<>/mnt/frame
+    echo first >&5
+    rm -r /mnt/job
+    echo second >>/dev/fd/5
+    test "$(xargs </dev/fd/5)" = "first second"
+    test "$(stat -L -c %h /dev/fd/5)" = 0
+
+    stat /mnt/frame
+    rm /media/frame
+    touch /media/frame
+    echo pixels >/mnt/frame
+    test "$(cat /media/frame)" = pixels
+    exec 5>&- 6>&-
+    umount /media
+  )sh"));
+  EXPECT_TRUE(run_fsck());
+}
+
 // Each check is expected to fail; docs/nfs.md describes the causes. A second mount with its own
 // cache stands for another machine.
 TEST_F(NfsMountTest, KnownIssuesOfTheLinuxClient) {
@@ -230,7 +252,8 @@ os.pwrite(descriptor, b"h" * 4096, 0)
 record_result("lock-holder-sees-truncation", os.lseek(descriptor, 0, os.SEEK_END) == 10000)
 
 descriptor = open_cached_file("scratch")
-os.unlink("/media/scratch")
+pathlib.Path("/media/replacement").touch()
+os.rename("/media/replacement", "/media/scratch")
 record_result("removed-file-reopens", os.system(f"true </proc/{os.getpid()}/fd/{descriptor}") == 0)
 
 open_cached_file("frame")

@@ -31,6 +31,11 @@ void NfsClient::connect_to(NodeId node) {
 }
 
 void NfsClient::start_session(uint64_t boot_verifier) {
+  start_reclaim(boot_verifier);
+  ASSERT_EQ(run_compound(ReclaimCompleteOperation()).status, NfsStatus::kOk);
+}
+
+void NfsClient::start_reclaim(uint64_t boot_verifier) {
   const auto reply = send_call(make_raw_call(ExchangeIdOperation{
       .verifier = boot_verifier, .owner = owner, .implementation = implementation}));
   ASSERT_EQ(reply.status, NfsStatus::kOk);
@@ -39,7 +44,6 @@ void NfsClient::start_session(uint64_t boot_verifier) {
       std::exchange(client, reply.get_result().client) != decltype(client)() && boot_verifier != 1;
   creation_sequence_ = reply.get_result().sequence;
   create_session(is_reboot ? kMaximumRebootDelay : Duration());
-  ASSERT_EQ(run_compound(ReclaimCompleteOperation()).status, NfsStatus::kOk);
 }
 
 void NfsClient::create_session(Duration maximum_delay) {

@@ -70,6 +70,8 @@ class NfsClient {
   void connect_to(NodeId node);
   // EXCHANGE_ID, CREATE_SESSION and RECLAIM_COMPLETE. `boot_verifier` distinguishes the boots.
   void start_session(uint64_t boot_verifier = 1);
+  // The same without RECLAIM_COMPLETE.
+  void start_reclaim(uint64_t boot_verifier = 1);
   void create_session(Duration maximum_delay = {});
 
   template <typename... Operations>

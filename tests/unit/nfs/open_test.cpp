@@ -118,5 +118,35 @@ TEST_F(NfsOpen, OnlyRecentLinuxGetsTheChangeTypeWithMinorVersionOne) {
   }
 }
 
+TEST_F(NfsOpen, OnlyTheRemoverReopensAFileWithoutLinksAndOnlyWhileItIsOpen) {
+  NfsClient other(cluster_, "127.0.0.10");
+  other.start_session();
+  OpenedFile file = nfs_.open_file("scratch");
+  other.open_file("scratch");
+  ASSERT_EQ(nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{"scratch"}).status,
+            NfsStatus::kOk);
+  const auto make_reopening = [&](NfsClient& client, std::string_view owner = "open owner") {
+    return client.make_call(
+        PutHandleOperation{file.handle},
+        OpenOperation{.owner = {.name = owner}, .claim = OpenOperation::Claim::kHandle});
+  };
+  for (int count = 0; count < 3; ++count)
+    EXPECT_EQ(other.send_call(make_reopening(other)).status, NfsStatus::kStale);
+
+  const auto first_call = make_reopening(nfs_);
+  EXPECT_EQ(nfs_.send_call(first_call).status, NfsStatus::kStale);
+  nfs_.connect_to(NodeId(1));
+  EXPECT_EQ(nfs_.send_call(first_call).status, NfsStatus::kStale);
+  const auto reply = nfs_.send_call(make_reopening(nfs_));
+  ASSERT_EQ(reply.status, NfsStatus::kOk);
+  EXPECT_NE(reply.get_result().flags & OpenOperation::kPreservesUnlinked, 0);
+  EXPECT_EQ(nfs_.send_call(make_reopening(nfs_, "other mount")).status, NfsStatus::kStale);
+
+  file.state = reply.get_result().state;
+  nfs_.close_file(file);
+  for (int count = 0; count < 3; ++count)
+    EXPECT_EQ(nfs_.send_call(make_reopening(nfs_)).status, NfsStatus::kStale);
+}
+
 }  // namespace
 }  // namespace reelfs::nfs
