@@ -11,3 +11,5 @@ Allowing it for a client that holds the file would send the writes to a republis
 
 **NFS-Ganesha 4.3** with Linux 6.1 allows the reopening, and loses that write: with the default mount options, writing to a path that another client had republished left the file at that path unchanged.
 reelfs stores the write. The source is fs/nfs/nfs4file.c:76 and :106.
+
+**[Controls](../../reviews/linux-controls-nfs.md).** knfsd also allows the reopening and loses that write. A machine can reopen [a file that it has removed itself](nfs-fstat-of-removed-file.md).

@@ -15,3 +15,5 @@ One machine could then stall its home shard. Another layout was not tried.
 NFSv4 in Linux 6.1 returns `ENOLCK` only before it sends a request (fs/nfs/nfs4proc.c:7609, :7613), and turns an unknown status into `EREMOTEIO` (nfs4xdr.c:7593).
 
 **Numeric metric labels** (from the test of the status page) now come from the request's type when its handler is registered. `ReportNamesTest.MethodsBetweenNodesHaveNames` failed before.
+
+**[Controls](../../reviews/linux-controls-nfs.md).** A proxy before NFS-Ganesha replaced the status of a LOCK with each of 115 values. None gave `ENOLCK`. The limit of 1,024 owners is this server's own.

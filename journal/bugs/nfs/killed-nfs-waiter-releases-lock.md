@@ -11,3 +11,5 @@
 **Cost.** An NFS waiter needs a callback and a new request, so native waiters usually get a released lock first.
 
 **Remains.** The same race in the client while a LOCK is in flight, which a failover prolongs. Its LOCKU is a valid request of the same owner, so no server can refuse it.
+
+**[Controls](../../reviews/linux-controls-nfs.md).** With the LOCK's reply delayed, two machines held the lock in 5 of 5 rounds with reelfs, NFS-Ganesha and knfsd. `nfs_client_limits.py` expects that failure.

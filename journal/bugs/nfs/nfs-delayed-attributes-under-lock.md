@@ -11,3 +11,5 @@ That reply was correct when it was sent, and a server cannot see when the callin
 **NFS-Ganesha 4.3** with Linux 6.1 gives the same SQLite error (3 of 3).
 
 **Test.** `tests/known_bugs/suspects/nfs_lock_holder_uses_old_size.py` expects the failure.
+
+**The printed mount options** [avoid it](../../design/nfs-mount-options.md). The script's case `printed_options` fails with those of 0.4.0, and passes now.

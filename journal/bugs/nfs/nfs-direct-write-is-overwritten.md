@@ -23,3 +23,5 @@ a locked append overwrote another machine's synced record in 159 to 173 of 200 r
 The original loss also remained after a lock, a rename or a remote `chmod`.
 
 **Test.** `tests/known_bugs/suspects/nfs_direct_write_is_overwritten.py` expects the failure.
+
+**The printed mount options** [avoid it](../../design/nfs-mount-options.md). The script's case `printed_options` fails with those of 0.4.0, and passes now.

@@ -1,4 +1,4 @@
-# An expired NFS lock holder overwrites the next holder's bytes (open)
+# An expired NFS lock holder overwrites the next holder's bytes
 
 **Found by** the independent test of clients, find 7.
 
@@ -16,4 +16,25 @@ In the independent retest, a writer's `pwrite` and `close` then succeeded if ano
 | Remember the files on which an expired client had locks | The records would have no bound in time, and the refusal would hit new opens too. |
 | Accept the open's reclaim, and answer the lock's with `NFS4ERR_STALE` | It spares files without locks, but misses another user's descriptor. |
 
-**Test.** `tests/known_bugs/suspects/nfs_evicted_holder_overwrites.py` expects the failure.
+**Fix.** From feature version 4, the server accepts `CLAIM_PREVIOUS`, which new opens never use, and gives `NFS4ERR_IO` only for writing to a file that the machine may have locked.
+
+| What the home shard keeps | Result |
+|---|---|
+| The locked inodes | Each bound on the list, and each forced recovery that loses rows, would allow the overwrite again. |
+| **The inodes that were open for writing without a lock** | Chosen. A missing row refuses a reclaim, so rows can be dropped at any time. |
+
+The step that purges a client's opens writes the rows, under a hash of its owner and boot verifier. They end with `RECLAIM_COMPLETE` or after seven days.
+A reboot does not erase them, because it looks like a clone, whose twin may still return.
+
+Two simpler variants failed:
+
+- A lock's reclaim kept getting `NFS4ERR_NO_GRACE`. One shared lock on a read-only descriptor then made Linux open its remaining files anew, and another user's descriptor overwrote the next holder's bytes.
+  It now gets `NFS4ERR_RECLAIM_BAD`, which loses only that lock.
+- The purge ran only once per second. An evicted machine returned before it, and its unlocked files were refused. `EXCHANGE_ID` now waits for the purge if its owner has an ended client.
+
+**Cost.** The purge reads each row before it erases it. A machine that returns after seven days, beyond the size limits, or after an expiry at feature version 3, fails all its writable descriptors, as with bb813de.
+
+**Remains.** A lock file fences no other file, and the former holder can open the locked file anew. Both requests equal those of an unrelated process.
+
+**Tests.** `nfs_evicted_holder_overwrites.py` fails with 0.4.0 and with the first variant. `NfsReclaim` fails with both variants.
+Instead of a separate model, it runs all 16 combinations of locks and restarts of the whole cluster around two evictions.

@@ -7,3 +7,5 @@
 **Why no server can fix it.** `nfs_setattr` of Linux 6.1 sends no request for these calls.
 
 **Test.** `tests/known_bugs/suspects/nfs_keeps_setuid.py` expects the failure.
+
+**[Controls](../../reviews/linux-controls-nfs.md).** The mode stayed 4777 after both calls with NFS-Ganesha and with knfsd too.

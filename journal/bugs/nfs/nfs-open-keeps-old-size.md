@@ -22,3 +22,5 @@ so only a client whose implementation id names Linux 5.14 or later gets it. `Nfs
 The cost is that of NFSv4.2.
 
 **Remains** for other kernels, and for clients that mounted before feature version 3. `tests/known_bugs/suspects/nfs_open_keeps_old_size.py` expects the failure without an implementation id.
+
+**The printed mount options** now include `vers=4.2`, so a mount does not fall back to 4.1.

@@ -9,3 +9,14 @@ Each is by handle if another process has cached the name again.
 because `nfs4_file_open` fails the attempt in the same way if it gets another inode.
 
 **Test.** `tests/known_bugs/suspects/nfs_open_of_republished_name_is_stale.py` expects the failure, which depends on a race.
+
+**[Controls](../../reviews/linux-controls-nfs.md).** NFS-Ganesha fails more often, but knfsd did not fail, so this stays a known issue of reelfs. knfsd accepts the handle of a removed inode that is still open,
+which is also why it loses the write. These narrower forms of that were judged, and not built. Each is exact with `lookupcache=none`, which a server cannot detect.
+
+| Accept the handle, for reading only | On a mount that caches names |
+|---|---|
+| If the client has the file open | A renderer that reloads a republished texture silently gets the old one. |
+| Within 1 s of the removal, or of the file's last write | The same, if it is told of the new version at once. |
+| Within 1 s of another refusal | The same for the second of two republished files. |
+
+Each trades a rare error, which a repetition cures, for old content without an error.

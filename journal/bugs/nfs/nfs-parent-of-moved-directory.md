@@ -8,3 +8,5 @@
 Refusing the moved directory's handle would break every job inside it.
 
 **Test.** `tests/known_bugs/suspects/nfs_parent_of_moved_directory_is_old.py` expects the failure.
+
+**[Controls](../../reviews/linux-controls-nfs.md).** With NFS-Ganesha and with knfsd, the write also overwrote the former parent's file, and `getcwd` gave the old path.

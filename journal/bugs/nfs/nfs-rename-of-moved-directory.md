@@ -8,3 +8,5 @@
 The server sees only a successful LOOKUP. A [handle that depends on the path](139-nfs-walk-during-move.md) would detach working directories.
 
 **Test.** `tests/known_bugs/suspects/nfs_rename_of_moved_directory_is_stale.py` expects the failure.
+
+**[Controls](../../reviews/linux-controls-nfs.md).** The second move gave `ESTALE` with NFS-Ganesha and with knfsd too.

@@ -1,0 +1,20 @@
+# Controls for the limits of Linux's NFS client
+
+These limits had been attributed to the client from its source alone. `tests/known_bugs/suspects/nfs_client_limits.py` runs them with two Linux 6.1 guests,
+mounted with `vers=4.2,lookupcache=none,noac`. `SERVER` selects reelfs, NFS-Ganesha 4.3, or knfsd of Linux 6.1 on tmpfs in a third guest.
+
+| Case | reelfs | NFS-Ganesha | knfsd | Cause |
+|---|---|---|---|---|
+| [setuid after a call without effect](../bugs/nfs/nfs-keeps-setuid.md) | Kept | Kept | Kept | Client |
+| [`..` and `getcwd` after a remote move](../bugs/nfs/nfs-parent-of-moved-directory.md) | Former parent | Former parent | Former parent | Client |
+| [Moving that directory again](../bugs/nfs/nfs-rename-of-moved-directory.md) | `ESTALE` | `ESTALE` | `ESTALE` | Client |
+| Records left of 1,000 `O_APPEND` writes by two machines | 500 | 383 | 662 | Protocol |
+| [A killed LOCK unlocks its successor](../bugs/nfs/killed-nfs-waiter-releases-lock.md), of 5 rounds | 5 | 5 | 5 | Client |
+| [Statuses that give `ENOLCK`](../bugs/nfs/133-nfs-lock-limits.md), injected by a separate proxy | Not run | 0 of 115 | Not run | Client |
+| [Reopening a remotely replaced file](../bugs/nfs/131-nfs-reopen-of-removed-file.md) through `/proc` | `ESTALE` | Works | Works | The client sends one request for this row and the next |
+| A write to its name, on a mount that caches names | Stored | Lost | Lost | |
+| [`ESTALE` among opens of a name that is replaced 70 to 175 times per second](../bugs/nfs/nfs-open-of-republished-name.md), three runs of 30 s | 5 of 34,643 | 108 of 52,370 | 0 of 47,758 | The same choice; a known issue of reelfs |
+
+No server passes both the reopening and the write. reelfs keeps the choice that loses no data.
+
+The first run of the last case on knfsd showed nothing: it reached only 292 renames. The script now disables delegations, which gave 2,783 to 3,410.
