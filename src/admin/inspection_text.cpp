@@ -7,6 +7,7 @@
 #include "protocol/export_operations.h"
 #include "protocol/inode_operations.h"
 #include "protocol/lease_operations.h"
+#include "protocol/location_operations.h"
 #include "protocol/namespace_operations.h"
 #include "raft/host/wire.h"
 #include "rpc/method_names.h"
@@ -50,6 +51,7 @@ std::string get_operation_name(MethodId method) {
       {GetDirectoryLayoutRequest::kMethod, "get_layout"},
       {OpenDirectoryRequest::kMethod, "opendir"},
       {GetParentRequest::kMethod, "get_parent"},
+      {FindDirectoryNameRequest::kMethod, "find_directory_name"},
       {GetAttributesRequest::kMethod, "getattr"},
       {SetAttributesRequest::kMethod, "setattr"},
       {CheckAccessRequest::kMethod, "access"},

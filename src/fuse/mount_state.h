@@ -21,6 +21,7 @@
 #include "fuse/permissions/permission_refresh.h"
 #include "fuse/relocation/directory_relocator.h"
 #include "fuse/relocation/move_watcher.h"
+#include "fuse/relocation/parent_verifier.h"
 #include "fuse/relocation/placeholder_table.h"
 #include "fuse/session_provider.h"
 
@@ -105,6 +106,7 @@ struct MountState {
   const uint32_t node_generation = static_cast<uint32_t>(get_loop().generate_random());
   LookupHistory lookups;
   DirectoryRelocator relocator{*this};
+  ParentVerifier parent_verifier{*this};
   PermissionRefresher permission_refresher{*this};
   PlaceholderTable placeholders;
   MoveWatcher move_watcher{*this};

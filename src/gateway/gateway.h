@@ -92,6 +92,10 @@ class Gateway {
     return forward_request(std::move(request));
   }
 
+  [[nodiscard]] FeatureVersion get_feature_version() const {
+    return router_.get_map().feature_version;
+  }
+
   // Front ends measure the requests of their clients here.
   ActivityMeter& get_meter() { return meter_; }
   // Front ends apply the exports with these two.

@@ -156,6 +156,14 @@ bool MetadataCache::has_attributes(InodeId inode) {
   return values_.find_inode(inode, LeaseScope::kContent) != nullptr && lease_.use_lease();
 }
 
+bool MetadataCache::has_parent(InodeId directory, const EntryName& entry) {
+  if (!lease_.use_lease()) return false;
+  if (const CachedInode* cached = values_.find_inode(directory, LeaseScope::kContent))
+    return cached->attributes.parent == entry.directory;
+  const std::optional<CachedLookup> cached = values_.find_lookup(entry, LeaseScope::kPath);
+  return cached && cached->attributes && cached->attributes->inode == directory;
+}
+
 Task<Result<Permissions>> MetadataCache::get_directory_permissions(InodeId directory) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await read_attributes(directory, LeaseScope::kPath));

@@ -35,6 +35,9 @@ class MetadataCache {
   }
   // True if get_attributes would send no request now.
   bool has_attributes(InodeId inode);
+  // True if a valid lease shows that `directory` is a child of `entry.directory`. `entry.name` is
+  // its probable name.
+  bool has_parent(InodeId directory, const EntryName& entry);
   Task<Result<Permissions>> get_directory_permissions(InodeId directory);
   Task<Result<rpc::Empty>> check_access(CheckAccessRequest request);
   Task<Result<std::string>> read_symlink(InodeId inode);

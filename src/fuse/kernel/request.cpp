@@ -202,10 +202,7 @@ void Request::try_reply_with_last_attributes(KernelNodeId id) {
 
 void Request::record_hidden_reference(KernelNodeId id, WatchKind kind) const {
   state_.nodes.mark_hidden_reference(id);
-  if (state_.nodes.get_node(id).directory &&
-      !state_.move_watcher.is_watched(id, get_primary_credentials().user, kind)) {
-    state_.move_watcher.watch_directory(id, read_credentials(), kind);
-  }
+  if (state_.nodes.get_node(id).directory) state_.move_watcher.watch_directory(id, kind);
 }
 
 void Request::reply_with_data(std::string_view data) {

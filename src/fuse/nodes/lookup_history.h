@@ -77,6 +77,11 @@ class LookupHistory {
   [[nodiscard]] KernelNodeId get_last_parent(pid_t thread_id) {
     return obtain_thread(thread_id).lookups.last.name.parent;
   }
+  // True if the thread's last two lookups have followed each other directly, as those of a rename
+  // do.
+  [[nodiscard]] bool has_looked_up_two_names(pid_t thread_id) {
+    return obtain_thread(thread_id).lookups.last.is_second_name;
+  }
   // Describes the reply to the thread's last lookup.
   void record_reply(pid_t thread_id, DirectoryReply reply, bool ends_call = false);
   void record_refusal(pid_t thread_id, ErrorCode code);

@@ -174,6 +174,9 @@ class NodeTable {
   // Records that the directory `inode` belongs at `name`, or below the proper node of a parent that
   // is an alias. Returns its node, or nothing if it or that parent has none.
   std::optional<KernelNodeId> expect_location(InodeId inode, const KernelName& name);
+  void expect_alias_location(KernelNodeId id, const KernelName& name) {
+    set_location(id, name, /*has_kernel_moved=*/false);
+  }
   // Records that the kernel has the node under the parent of `version`.
   void confirm_location(KernelNodeId id, LocationVersion version);
   // Records that the kernel has the node at `name`, which can be older than its location.
@@ -220,6 +223,21 @@ class NodeTable {
   absl::flat_hash_map<KernelName, KernelNodeId> directories_by_previous_name_;
   KernelNodeId last_id_ = kRootNode;
   RenameCount rename_count_;
+};
+
+// Keeps a node in the table, as if the kernel's message that it has forgotten the node were late.
+class NodePin {
+ public:
+  NodePin(NodeTable& nodes, KernelNodeId id) : nodes_(nodes), id_(id) {
+    ++nodes.get_node(id).lookup_count;
+  }
+  NodePin(const NodePin&) = delete;
+  NodePin& operator=(const NodePin&) = delete;
+  ~NodePin() { nodes_.forget_lookups(id_, 1); }
+
+ private:
+  NodeTable& nodes_;
+  KernelNodeId id_;
 };
 
 }  // namespace reelfs::fuse

@@ -75,6 +75,7 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
       co_return Status();
     }
     CO_RETURN_IF_ERROR(co_await finish_directory_lookup(request, node, ""));
+    CO_RETURN_IF_ERROR(co_await request.get_state().parent_verifier.verify_parent(request, node));
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
                         co_await read_directory_attributes(request, node));
     // The servers have no permissions of a removed directory.

@@ -36,8 +36,9 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
   Status status;
   // These use only the session of their handle.
   if (opcode != FUSE_FLUSH && opcode != FUSE_RELEASE) {
+    status = state.parent_verifier.admit_request(state.kernel.get_request());
     if (auto session = state.sessions.find_live_session()) request.set_session(std::move(session));
-    if (!request.get_session() || !request.is_caller_visible()) {
+    if (status && (!request.get_session() || !request.is_caller_visible())) {
       status = co_await state.killed_callers.watch_operation(request, has_caller,
                                                              request.prepare_operation());
     }

@@ -45,9 +45,8 @@ Task<bool> try_keep_moved_dentry(Request& request, const KernelName& name) {
     co_return false;
   }
   const InodeId inode = request.get_inode(*id);
-  Credentials credentials = request.read_credentials();
   if (!co_await try_defer_lookup_error(request, name, ErrorCode::kNotFound)) co_return false;
-  state.relocator.relocate_directory(inode, std::move(credentials));
+  state.relocator.relocate_directory(inode);
   co_return true;
 }
 
@@ -88,7 +87,12 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
     reply_with_temporary_alias(request, name, *attributes);
     co_return Status();
   } else if (attributes->type == FileType::kDirectory) {
-    co_return co_await reply_with_directory(request, name, *attributes);
+    const pid_t thread_id = request.get_thread_id();
+    DirectoryLink link{request.get_entry(name), attributes->inode};
+    const bool precedes_search = co_await ParentVerifier::precedes_unleased_search(request, link);
+    CO_RETURN_IF_ERROR(co_await reply_with_directory(request, name, *attributes));
+    if (precedes_search) state.parent_verifier.record_found_link(thread_id, std::move(link));
+    co_return Status();
   }
   co_return co_await reply_with_found_entry(request, name, std::move(attributes));
 }

@@ -6,53 +6,112 @@
 
 #include "client/session/directory_reader.h"
 #include "protocol/export_operations.h"
+#include "protocol/location_operations.h"
 
 namespace reelfs::fuse {
 namespace {
 
-Task<Result<std::string>> read_directory_name(client::Session& session, const NodeTable& nodes,
-                                              const Credentials& credentials,
-                                              const Attributes& directory) {
-  if (const std::optional<KernelNodeId> id = nodes.find_directory(directory.inode)) {
-    const std::string name = nodes.find_directory_state(*id)->location.name;
-    const Result<Attributes> found = co_await session.lookup_entry(
-        credentials, {directory.parent, name}, client::LookupDetail::kDirectoryIdentity);
-    if (found ? found->inode == directory.inode : has_error(found, ErrorCode::kAccessDenied))
-      co_return name;
+// Returns credentials that the export accepts and that have `access_mask` for `directory`. Reads
+// with those can be leased, unlike FindDirectoryNameRequest.
+Task<Result<Credentials>> select_reader(client::Session& session, InodeId directory,
+                                        uint8_t access_mask) {
+  if (!session.squashes_root()) co_return Credentials{kRootUser};
+  CO_ASSIGN_OR_RETURN(const Permissions permissions,
+                      co_await session.get_directory_permissions(directory));
+  for (const UserId user : {permissions.user, UserId(kAnonymousId)}) {
+    Credentials credentials{user, permissions.group};
+    squash_root(credentials);
+    if (check_access(credentials, permissions, FileType::kDirectory, access_mask))
+      co_return credentials;
   }
-  client::DirectoryReader reader(session, credentials, directory.parent);
+  co_return make_error(ErrorCode::kAccessDenied);
+}
+
+// `link.entry.name` is tried first, unless it is empty. The same holds for the next function.
+Task<Result<EntryName>> search_as_reader(client::Session& session, DirectoryLink link) {
+  const InodeId parent = link.entry.directory;
+  if (!link.entry.name.empty()) {
+    const Result<Attributes> found = co_await look_up_as_reader(session, link.entry);
+    if (found && found->inode == link.inode) co_return link.entry;
+  }
+  CO_ASSIGN_OR_RETURN(const Credentials credentials,
+                      co_await select_reader(session, parent, kAccessRead));
+  client::DirectoryReader reader(session, credentials, parent);
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto entries, co_await reader.read_next_entries());
     if (entries.empty()) co_return make_error(ErrorCode::kNotFound);
-    const auto entry = std::ranges::find(entries, directory.inode, &DirectoryEntry::inode);
-    if (entry != entries.end()) co_return entry->name;
+    const auto entry = std::ranges::find(entries, link.inode, &DirectoryEntry::inode);
+    if (entry != entries.end()) co_return EntryName{parent, entry->name};
   }
+}
+
+Task<Result<EntryName>> search_at_gateway(client::Session& session, DirectoryLink link) {
+  FindDirectoryNameRequest request{link.inode, link.entry.name};
+  auto response = co_await session.call(request);
+  while (response && response->name.empty()) {
+    request.cookie = response->cookie;
+    response = co_await session.call(request);
+  }
+  if (response) co_return EntryName{response->attributes.inode, std::move(response->name)};
+  if (!has_error(response, ErrorCode::kNotSupported) || link.entry.name.empty())
+    co_return make_error(response.error());
+  // Before feature version 4, only the parent can be read. That suffices for `..`.
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await session.get_attributes(link.inode));
+  co_return EntryName{attributes.parent, link.entry.name};
 }
 
 }  // namespace
 
-Task<Result<std::vector<std::string>>> read_directory_path(client::Session& session,
-                                                           const NodeTable& nodes,
-                                                           Credentials credentials, InodeId inode) {
-  std::vector<std::string> names;
+DirectoryLink get_known_link(const KernelDirectory& directory) {
+  return {{directory.parent_inode, directory.location.name}, directory.attributes.inode};
+}
+
+Task<Result<Attributes>> look_up_as_reader(client::Session& session, EntryName entry) {
+  CO_ASSIGN_OR_RETURN(Credentials credentials,
+                      co_await select_reader(session, entry.directory, kAccessExecute));
+  co_return co_await session.lookup_entry(std::move(credentials), std::move(entry),
+                                          client::LookupDetail::kDirectoryPermissions);
+}
+
+Task<Result<Attributes>> look_up_link(client::Session& session, DirectoryLink link) {
+  Result<Attributes> found = co_await look_up_as_reader(session, link.entry);
+  if (!has_error(found, ErrorCode::kAccessDenied)) co_return found;
+  if (link.inode == InodeId()) co_return make_error(ErrorCode::kNotFound);
+  CO_ASSIGN_OR_RETURN(const EntryName entry, co_await search_at_gateway(session, link));
+  if (entry.directory != link.entry.directory || entry.name != link.entry.name)
+    co_return make_error(ErrorCode::kNotFound);
+  co_return co_await session.get_attributes(link.inode);
+}
+
+Task<Result<DirectoryPath>> read_directory_path(client::Session& session, const NodeTable& nodes,
+                                                InodeId inode) {
+  DirectoryPath path;
   absl::flat_hash_set<InodeId> visited_inodes;
   while (inode != kRootInode) {
     // Parents that were read at different instants can form a loop.
     if (!visited_inodes.insert(inode).second) co_return make_error(ErrorCode::kNotFound);
-    CO_ASSIGN_OR_RETURN(const Attributes directory, co_await session.get_attributes(inode));
-    if (directory.link_count == 0) co_return make_error(ErrorCode::kStaleInode);
+    const Result<Attributes> directory = co_await session.get_attributes(inode);
+    if (directory ? directory->link_count == 0 : has_error(directory, ErrorCode::kStaleInode))
+      co_return make_error(path.empty() ? ErrorCode::kStaleInode : ErrorCode::kNotFound);
+    CO_RETURN_IF_ERROR(directory);
     // A client that is limited to an export needs a capability for each directory but the root.
-    if (directory.capability != Capability() && directory.parent != kRootInode &&
-        session.get_client().get_capabilities().find_inode(directory.parent) == Capability()) {
+    if (directory->capability != Capability() && directory->parent != kRootInode &&
+        session.get_client().get_capabilities().find_inode(directory->parent) == Capability()) {
       CO_RETURN_IF_ERROR(co_await session.call(GetParentRequest{inode}));
     }
-    CO_ASSIGN_OR_RETURN(std::string name,
-                        co_await read_directory_name(session, nodes, credentials, directory));
-    names.push_back(std::move(name));
-    inode = directory.parent;
+    DirectoryLink link{{directory->parent}, inode};
+    if (const std::optional<KernelNodeId> id = nodes.find_directory(inode))
+      link.entry.name = nodes.find_directory_state(*id)->location.name;
+    Result<EntryName> entry = co_await search_as_reader(session, link);
+    // The gateway also tells a removed parent from one that has left the export.
+    if (has_error(entry, ErrorCode::kAccessDenied) || has_error(entry, ErrorCode::kStaleInode))
+      entry = co_await search_at_gateway(session, link);
+    CO_ASSIGN_OR_RETURN(link.entry, std::move(entry));
+    inode = link.entry.directory;
+    path.push_back(std::move(link));
   }
-  std::ranges::reverse(names);
-  co_return names;
+  std::ranges::reverse(path);
+  co_return path;
 }
 
 }  // namespace reelfs::fuse

@@ -5,14 +5,13 @@
 
 #include "fuse/kernel/request.h"
 #include "fuse/nodes/directory_attributes.h"
-#include "fuse/relocation/directory_path.h"
 #include "fuse/relocation/mount_walk.h"
 #include "runtime/backoff.h"
 
 namespace reelfs::fuse {
 namespace {
 
-// Bounds the search for a path that the caller may not read. Walks that fail for a lock are free.
+// Bounds the search for a path that keeps changing. Walks that fail for a lock are free.
 constexpr int kMaximumWrongPathCount = 32;
 constexpr int kMaximumWalkCountDuringLookup = 8;
 constexpr Duration kWalkPollInterval = 1ms;
@@ -30,6 +29,15 @@ WalkEntry make_walk_entry(const NodeTable& nodes, const KernelName& name) {
   if (auto path = nodes.find_path(name.parent)) entry.parent_path = std::move(path->names);
   return entry;
 }
+
+std::vector<std::string> list_path_names(const DirectoryPath& path) {
+  std::vector<std::string> names;
+  names.reserve(path.size());
+  for (const DirectoryLink& link : path) names.push_back(link.entry.name);
+  return names;
+}
+
+bool is_unreachable(int error_number) { return error_number == EXDEV || error_number == EACCES; }
 
 Status abort_walk(Request& request) {
   request.abort_lookup();
@@ -61,25 +69,30 @@ struct DirectoryRelocator::Walk {
                           nodes.find_directory(substitution->destination).value_or(id) == id;
     return is_valid ? directory : nullptr;
   }
+  void set_path(DirectoryPath destination) {
+    path = std::move(destination);
+    calls.destination = {.parent_path = list_path_names(path), .name = path.back().entry.name};
+    calls.destination.parent_path->pop_back();
+  }
   Task<Result<Attributes>> look_up_component(Request& request, const KernelName& name) const {
     const NodeTable& nodes = request.get_state().nodes;
-    if (credentials) {
-      const std::optional<KernelNodeId> known_id = nodes.find_directory(name);
-      const LocationVersion version =
-          known_id ? nodes.find_directory_state(*known_id)->version : LocationVersion();
-      Result<Attributes> attributes = co_await request.get_session()->lookup_entry(
-          *credentials, request.get_entry(name), client::LookupDetail::kDirectoryPermissions);
-      // Another lookup has found the directory elsewhere, and its result may be newer.
-      const KernelDirectory* directory =
-          nodes.find_directory_state(known_id.value_or(KernelNodeId()));
-      if (directory != nullptr && directory->version != version && directory->location != name)
-        co_return make_error(ErrorCode::kNotFound);
-      // A process needs no right to the ancestors of its working directory.
-      if (!has_error(attributes, ErrorCode::kAccessDenied)) co_return attributes;
-    }
     const std::optional<KernelNodeId> id = nodes.find_directory(name);
-    if (!id) co_return make_error(ErrorCode::kNotFound);
-    co_return co_await refresh_known_attributes(request, *id);
+    if (substitution) {
+      if (!id) co_return make_error(ErrorCode::kNotFound);
+      co_return co_await refresh_known_attributes(request, *id);
+    }
+    DirectoryLink link{request.get_entry(name), id ? request.get_inode(*id) : InodeId()};
+    for (const DirectoryLink& component : path) {
+      if (component.entry.directory == link.entry.directory) link.inode = component.inode;
+    }
+    const LocationVersion version =
+        id ? nodes.find_directory_state(*id)->version : LocationVersion();
+    Result<Attributes> attributes = co_await look_up_link(*request.get_session(), link);
+    // Another lookup has found the directory elsewhere, and its result may be newer.
+    const KernelDirectory* directory = nodes.find_directory_state(id.value_or(KernelNodeId()));
+    if (directory != nullptr && directory->version != version && directory->location != name)
+      co_return make_error(ErrorCode::kNotFound);
+    co_return attributes;
   }
   // A lookup also succeeds with a dentry that a concurrent rename moves to another parent.
   void confirm_last_node(NodeTable& nodes) const {
@@ -88,9 +101,12 @@ struct DirectoryRelocator::Walk {
   }
 
   MountWalk calls;
-  // Without them the node table answers the lookups.
-  std::optional<Credentials> credentials;
+  // Empty unless the walk begins at the root.
+  DirectoryPath path;
+  // With it the node table answers the lookups.
   std::optional<Substitution> substitution;
+  // The lookup of the destination finds this node.
+  std::optional<KernelNodeId> alias;
   KernelNodeId last_node;
   // No reply from before this version can still move `last_node`.
   LocationVersion last_version;
@@ -98,32 +114,45 @@ struct DirectoryRelocator::Walk {
 };
 
 Future<RelocationOutcome> DirectoryRelocator::relocate_directory(InodeId inode,
-                                                                 Credentials credentials,
                                                                  RelocationScope scope) {
-  const auto [position, is_idle] = queued_relocations_.try_emplace(inode);
-  std::optional<Relocation>& relocation = position->second;
-  if (!relocation) relocation = Relocation{std::move(credentials)};
-  relocation->scope = std::max(relocation->scope, scope);
-  Future<RelocationOutcome> outcome = relocation->outcome;
-  if (is_idle) state_.requests.spawn_task(run_relocations(inode));
+  if (const std::optional<KernelNodeId> id = state_.nodes.find_directory(inode))
+    return relocate_node(*id, scope);
+  Future<RelocationOutcome> outcome;
+  outcome.set_value(RelocationOutcome::kRelocated);
   return outcome;
 }
 
-Task<> DirectoryRelocator::run_relocations(InodeId inode) {
-  while (const auto relocation = std::exchange(queued_relocations_.at(inode), std::nullopt)) {
-    const RelocationOutcome outcome = co_await walk_until_relocated(inode, *relocation);
-    if (const std::optional<KernelNodeId> id = state_.nodes.find_directory(inode))
-      state_.nodes.get_directory(*id).last_relocation = outcome;
+Future<RelocationOutcome> DirectoryRelocator::relocate_node(KernelNodeId id,
+                                                            RelocationScope scope) {
+  const auto [position, is_idle] = queued_relocations_.try_emplace(id);
+  std::optional<Relocation>& relocation = position->second;
+  if (!relocation) relocation = Relocation();
+  relocation->scope = std::max(relocation->scope, scope);
+  Future<RelocationOutcome> outcome = relocation->outcome;
+  if (is_idle) state_.requests.spawn_task(run_relocations(id));
+  return outcome;
+}
+
+Task<> DirectoryRelocator::run_relocations(KernelNodeId id) {
+  const NodePin pin(state_.nodes, id);
+  const InodeId inode = state_.nodes.get_node(id).inode;
+  while (const auto relocation = std::exchange(queued_relocations_.at(id), std::nullopt)) {
+    if (state_.nodes.is_alias(id)) {
+      relocation->outcome.set_value(co_await move_alias(id));
+      continue;
+    }
+    const RelocationOutcome outcome = co_await walk_until_relocated(inode, relocation->scope);
+    if (const std::optional<KernelNodeId> node = state_.nodes.find_directory(inode))
+      state_.nodes.get_directory(*node).last_relocation = outcome;
     if (outcome == RelocationOutcome::kRelocated && state_.nodes.has_former_location(inode))
-      relocate_directory(inode, relocation->credentials, RelocationScope::kDirectory);
+      relocate_directory(inode, RelocationScope::kDirectory);
     relocation->outcome.set_value(outcome);
   }
-  queued_relocations_.erase(inode);
+  queued_relocations_.erase(id);
 }
 
 Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
-                                                                 const Relocation& relocation) {
-  const Credentials& credentials = relocation.credentials;
+                                                                 RelocationScope scope) {
   std::vector<std::string> wrong_path;
   KernelName wrong_location;
   Backoff backoff(kWalkPollInterval, kMaximumWalkRetryDelay);
@@ -138,25 +167,21 @@ Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
     if (state_.nodes.find_directory(inode) != id) continue;
     const KernelName location = state_.nodes.get_directory(*id).location;
     const auto walk = std::make_shared<Walk>();
-    // A delayed lookup can have put an older location into the node table.
-    walk->credentials = credentials;
-    Result<std::vector<std::string>> path;
     const bool is_location_known =
-        relocation.scope == RelocationScope::kDirectory || state_.nodes.has_former_location(inode);
+        scope == RelocationScope::kDirectory || state_.nodes.has_former_location(inode);
     // A walk from the root must also move each ancestor, which other clients can move again.
     if (is_location_known && location != wrong_location &&
         !state_.nodes.may_be_ancestor(*id, location.parent)) {
       walk->calls.destination = make_walk_entry(state_.nodes, location);
-    } else if (path = co_await obtain_path(*id, credentials, wrong_path); path) {
-      walk->calls.destination = {.parent_path = std::vector(path->begin(), path->end() - 1),
-                                 .name = path->back()};
+    } else if (auto path = co_await obtain_path(*id, wrong_path)) {
+      walk->set_path(std::move(*path));
     } else {
       if (!has_error(path, ErrorCode::kNotFound)) break;
       ++wrong_path_count;
       continue;
     }
     const int error_number = co_await run_walk(walk);
-    if (error_number == EXDEV || error_number == EACCES) co_return RelocationOutcome::kUnreachable;
+    if (is_unreachable(error_number)) co_return RelocationOutcome::kUnreachable;
     if (error_number == 0 && state_.nodes.has_former_location(inode) &&
         state_.nodes.has_rename_since(*id, walk->start_rename_count)) {
       was_renamed = false;
@@ -171,7 +196,7 @@ Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
     } else if (error_number == ESTALE) {
       co_await sleep_for(backoff.take_delay());
     } else {
-      wrong_path = std::move(*path);
+      wrong_path = list_path_names(walk->path);
       if (walk->calls.destination.parent) wrong_location = location;
       ++wrong_path_count;
     }
@@ -179,13 +204,67 @@ Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
   co_return RelocationOutcome::kFailed;
 }
 
-Task<Result<std::vector<std::string>>> DirectoryRelocator::obtain_path(
-    KernelNodeId id, const Credentials& credentials, const std::vector<std::string>& wrong_path) {
-  if (auto path = state_.nodes.find_path(id); path && path->names != wrong_path)
-    co_return std::move(path->names);
+Task<RelocationOutcome> DirectoryRelocator::move_alias(KernelNodeId id) {
+  NodeTable& nodes = state_.nodes;
+  Backoff backoff(kWalkPollInterval, kMaximumWalkRetryDelay);
+  for (int wrong_path_count = 0; wrong_path_count < kMaximumWrongPathCount; ++wrong_path_count) {
+    const auto session = co_await state_.sessions.obtain_session();
+    if (!session) break;
+    const auto path = co_await read_directory_path(**session, nodes, nodes.get_node(id).inode);
+    if (has_error(path, ErrorCode::kNotFound)) continue;
+    if (!path) break;
+    const Result<KernelNodeId> parent = co_await walk_to_directory(path->back().entry.directory);
+    if (has_error(parent, ErrorCode::kNotFound)) continue;
+    if (!parent) break;
+    const NodePin parent_pin(nodes, *parent);
+    const KernelName name{*parent, make_temporary_name(id)};
+    nodes.expect_alias_location(id, name);
+    int error_number = ESTALE;
+    // The lookup does not wait for the locks.
+    for (bool is_first = true; error_number == ESTALE && !state_.is_stopping; is_first = false) {
+      if (!is_first) co_await sleep_for(backoff.take_delay());
+      const auto walk = std::make_shared<Walk>();
+      walk->calls.destination = make_walk_entry(nodes, name);
+      walk->alias = id;
+      error_number = co_await run_walk(walk);
+    }
+    if (is_unreachable(error_number)) co_return RelocationOutcome::kUnreachable;
+    if (error_number != 0) continue;
+    nodes.record_dentry_location(id, name);
+    // Detaches the dentry, so that getcwd fails instead of returning the temporary name.
+    state_.kernel.invalidate_names({name});
+    co_return RelocationOutcome::kRelocated;
+  }
+  co_return RelocationOutcome::kFailed;
+}
+
+Task<Result<KernelNodeId>> DirectoryRelocator::walk_to_directory(InodeId inode) {
+  if (inode == kRootInode) co_return kRootNode;
+  CO_ASSIGN_OR_RETURN(const auto session, co_await state_.sessions.obtain_session());
+  CO_ASSIGN_OR_RETURN(DirectoryPath path,
+                      co_await read_directory_path(*session, state_.nodes, inode));
+  const auto walk = std::make_shared<Walk>();
+  walk->set_path(std::move(path));
+  const int error_number = co_await run_walk(walk);
+  if (is_unreachable(error_number)) co_return make_error(ErrorCode::kStaleInode);
+  if (error_number == 0 && state_.nodes.find_directory(inode) == walk->last_node)
+    co_return walk->last_node;
+  if (error_number == ESTALE)
+    co_await rename_to_expected_parent(walk->last_node, walk->last_version);
+  co_return make_error(ErrorCode::kNotFound);
+}
+
+Task<Result<DirectoryPath>> DirectoryRelocator::obtain_path(
+    KernelNodeId id, const std::vector<std::string>& wrong_path) {
+  if (const auto path = state_.nodes.find_path(id); path && path->names != wrong_path) {
+    DirectoryPath links;
+    for (const KernelNodeId node : path->nodes)
+      links.push_back(get_known_link(state_.nodes.get_directory(node)));
+    co_return links;
+  }
   const InodeId inode = state_.nodes.get_node(id).inode;
   CO_ASSIGN_OR_RETURN(const auto session, co_await state_.sessions.obtain_session());
-  co_return co_await read_directory_path(*session, state_.nodes, credentials, inode);
+  co_return co_await read_directory_path(*session, state_.nodes, inode);
 }
 
 Task<bool> DirectoryRelocator::rename_to_expected_parent(KernelNodeId id,
@@ -280,6 +359,14 @@ void DirectoryRelocator::record_getattr(pid_t thread_id, KernelNodeId id) {
   if (id == walk->last_node) walk->confirm_last_node(state_.nodes);
 }
 
+bool DirectoryRelocator::may_be_renamed(KernelNodeId id) const {
+  // wait_for_kernel_rename cannot observe a thread that /proc does not show.
+  return state_.nodes.has_rename_since(id, state_.nodes.get_rename_count()) ||
+         std::ranges::any_of(walks_, [id](const auto& walk) {
+           return walk->is_rename() && walk->substitution->node == id;
+         });
+}
+
 bool DirectoryRelocator::is_renaming_thread(pid_t thread_id) const {
   const auto walk = find_walk(thread_id);
   return walk != nullptr && walk->is_rename() && walk->calls.has_opened_parents;
@@ -303,6 +390,13 @@ Task<Status> DirectoryRelocator::serve_lookup(Request& request, KernelName name)
   walk->last_node = KernelNodeId();
 
   Result<Attributes> attributes;
+  if (walk->alias && walk->calls.has_opened_parents) {
+    attributes = co_await refresh_known_attributes(request, *walk->alias);
+    if (!attributes || name != nodes.get_directory(*walk->alias).location)
+      co_return abort_walk(request);
+    request.reply_with_node(*walk->alias, *attributes);
+    co_return Status();
+  }
   const bool is_substituted = walk->substitution && walk->calls.has_opened_parents;
   if (is_substituted) {
     if (walk->find_substitute(nodes) == nullptr) co_return abort_walk(request);

@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "fuse/nodes/node_table.h"
+#include "fuse/relocation/directory_path.h"
 #include "runtime/future.h"
 
 namespace reelfs::fuse {
@@ -30,10 +31,15 @@ class DirectoryRelocator {
   explicit DirectoryRelocator(MountState& state) : state_(state) {}
 
   // Moves the directory `inode` to its current location in the node table, or to a later one. It
-  // asks the cluster for the path, with `credentials`, if that location does not suffice. It can
-  // need any lock of the kernel, so only a request whose caller holds none may await the result.
-  Future<RelocationOutcome> relocate_directory(InodeId inode, Credentials credentials,
+  // asks the cluster for the path if that location does not suffice. It can need any lock of the
+  // kernel, so only a request whose caller holds none may await the result.
+  Future<RelocationOutcome> relocate_directory(InodeId inode,
                                                RelocationScope scope = RelocationScope::kPath);
+  // The same for the node `id`. An alias gets a temporary name in the directory's current parent.
+  Future<RelocationOutcome> relocate_node(KernelNodeId id,
+                                          RelocationScope scope = RelocationScope::kPath);
+  // True if the kernel may not have applied the reply to a rename of `id` yet.
+  [[nodiscard]] bool may_be_renamed(KernelNodeId id) const;
 
   // The next two functions wait for no lock of the kernel, so every request may await them.
   // Moves the node into its expected parent under a temporary name. That is possible during a
@@ -56,18 +62,20 @@ class DirectoryRelocator {
  private:
   struct Walk;
   struct Relocation {
-    Credentials credentials;
     Future<RelocationOutcome> outcome;
     RelocationScope scope = RelocationScope::kDirectory;
   };
 
-  Task<> run_relocations(InodeId inode);
-  Task<RelocationOutcome> walk_until_relocated(InodeId inode, const Relocation& relocation);
+  Task<> run_relocations(KernelNodeId id);
+  Task<RelocationOutcome> walk_until_relocated(InodeId inode, RelocationScope scope);
+  Task<RelocationOutcome> move_alias(KernelNodeId id);
+  // Makes the kernel look up the cluster's path of the directory `inode`, and returns its node.
+  // Fails with kNotFound if a move interferes.
+  Task<Result<KernelNodeId>> walk_to_directory(InodeId inode);
   // Returns the path that the node table has for `id`, unless that is `wrong_path`, or the
   // cluster's.
-  Task<Result<std::vector<std::string>>> obtain_path(KernelNodeId id,
-                                                     const Credentials& credentials,
-                                                     const std::vector<std::string>& wrong_path);
+  Task<Result<DirectoryPath>> obtain_path(KernelNodeId id,
+                                          const std::vector<std::string>& wrong_path);
   Task<bool> rename_to_expected_parent(KernelNodeId id, LocationVersion verified_version);
   Task<> run_move_to_parent(std::shared_ptr<Walk> walk, Future<int> error_number);
   // Returns 0 or an errno.
@@ -77,7 +85,7 @@ class DirectoryRelocator {
 
   MountState& state_;
   // Has a key for each running relocation. Later callers share the value, which runs next.
-  absl::flat_hash_map<InodeId, std::optional<Relocation>> queued_relocations_;
+  absl::flat_hash_map<KernelNodeId, std::optional<Relocation>> queued_relocations_;
   std::vector<std::shared_ptr<Walk>> walks_;
 };
 

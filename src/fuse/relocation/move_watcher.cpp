@@ -15,36 +15,22 @@ constexpr Duration kLocationCheckInterval = 400ms;
 // The interval grows after this many checks, for a name that gets no lease.
 constexpr int kFrequentLocationCheckCount = 30;
 constexpr int kMaximumCheckIntervalFactor = 150;
-constexpr size_t kMaximumUsersPerWatch = 8;
 
 }  // namespace
 
-void MoveWatcher::watch_directory(KernelNodeId id, const Credentials& credentials, WatchKind kind) {
+void MoveWatcher::watch_directory(KernelNodeId id, WatchKind kind) {
   Generations& generations = get_generations(kind);
-  const bool is_generation_full = generations.current.size() >= kWatchesPerGeneration;
-  if (is_generation_full) generations.older = std::exchange(generations.current, {});
+  if (generations.current.contains(id)) return;
+  if (generations.current.size() >= kWatchesPerGeneration)
+    generations.older = std::exchange(generations.current, {});
   for (const KernelNodeId ancestor : state_.nodes.list_possible_ancestors(id)) {
-    generations.current.insert(ancestor);
-    Users& users = watches_[ancestor];
-    if (is_watched(ancestor, credentials.user, kind)) continue;
-    if (users.size() == kMaximumUsersPerWatch) users.pop_back();
-    users.insert(users.begin(), credentials);
-    start_checks(ancestor);
+    if (generations.current.insert(ancestor).second) start_checks(ancestor);
   }
-  if (is_generation_full) remove_unlisted_watches();
 }
 
-bool MoveWatcher::is_watched(KernelNodeId id, UserId user, WatchKind kind) {
-  return get_generations(kind).current.contains(id) &&
-         std::ranges::count(watches_.at(id), user, &Credentials::user) > 0;
-}
-
-void MoveWatcher::remove_unlisted_watches() {
-  absl::erase_if(watches_, [this](const auto& watch) {
-    return std::ranges::none_of(generations_, [&](const Generations& generations) {
-      return generations.contains_node(watch.first);
-    });
-  });
+bool MoveWatcher::is_watched(KernelNodeId id) const {
+  return std::ranges::any_of(
+      generations_, [id](const Generations& generations) { return generations.contains_node(id); });
 }
 
 Task<> MoveWatcher::renew_lease_periodically() {
@@ -55,7 +41,6 @@ Task<> MoveWatcher::renew_lease_periodically() {
         absl::erase_if(*ids,
                        [this](KernelNodeId id) { return state_.nodes.find_node(id) == nullptr; });
     }
-    remove_unlisted_watches();
     if (state_.is_stopping || std::ranges::all_of(list_watched_nodes(), [](KernelNodeId id) {
           return id == kRootNode;
         })) {
@@ -68,15 +53,12 @@ Task<> MoveWatcher::renew_lease_periodically() {
   }
 }
 
-const MoveWatcher::Users* MoveWatcher::find_credentials(KernelNodeId id) const {
-  const auto watch = watches_.find(id);
-  return watch == watches_.end() ? nullptr : &watch->second;
-}
-
-std::vector<KernelNodeId> MoveWatcher::list_watched_nodes() const {
-  std::vector<KernelNodeId> ids;
-  ids.reserve(watches_.size());
-  for (const auto& [id, credentials] : watches_) ids.push_back(id);
+absl::flat_hash_set<KernelNodeId> MoveWatcher::list_watched_nodes() const {
+  absl::flat_hash_set<KernelNodeId> ids;
+  for (const Generations& generations : generations_) {
+    ids.insert(generations.current.begin(), generations.current.end());
+    ids.insert(generations.older.begin(), generations.older.end());
+  }
   return ids;
 }
 
@@ -89,7 +71,7 @@ void MoveWatcher::attach_session(client::Session& session) {
 void MoveWatcher::handle_recalls(std::span<const LeaseKey> keys) {
   for (const LeaseKey& key : keys) {
     const std::optional<KernelNodeId> parent = state_.nodes.find_directory(key.directory);
-    if (!parent || find_credentials(*parent) == nullptr) continue;
+    if (!parent || !is_watched(*parent)) continue;
     for (const KernelNodeId id : list_watched_nodes()) {
       const KernelDirectory* directory = state_.nodes.find_directory_state(id);
       if (directory != nullptr && directory->location.parent == parent &&
@@ -121,38 +103,27 @@ Task<bool> MoveWatcher::check_location(KernelNodeId id) {
   if (!session) co_return false;
   attach_session(**session);
   const KernelDirectory* directory = state_.nodes.find_directory_state(id);
-  if (directory == nullptr || find_credentials(id) == nullptr || state_.nodes.is_alias(id))
-    co_return true;
-  Users users = *find_credentials(id);
-  const InodeId inode = directory->attributes.inode;
+  if (directory == nullptr || !is_watched(id) || state_.nodes.is_alias(id)) co_return true;
+  const DirectoryLink link = get_known_link(*directory);
   const KernelName location = directory->location;
-  const EntryName name{directory->parent_inode, location.name};
   for (const WatchKind kind : {WatchKind::kWorkingDirectory, WatchKind::kOtherReference}) {
     const Generations& generations = get_generations(kind);
-    if (!generations.contains_node(id) || generations.contains_node(location.parent)) continue;
-    for (const Credentials& credentials : users)
-      watch_directory(location.parent, credentials, kind);
+    if (generations.contains_node(id) && !generations.contains_node(location.parent))
+      watch_directory(location.parent, kind);
   }
-  // As in a local file system, a working directory follows a move that its users cannot look up.
-  if (std::ranges::count(users, kRootUser, &Credentials::user) == 0)
-    users.push_back(Credentials{kRootUser});
-  for (const Credentials& credentials : users) {
-    const Result<Attributes> found = co_await (*session)->lookup_entry(
-        credentials, name, client::LookupDetail::kDirectoryIdentity);
-    if (has_error(found, ErrorCode::kAccessDenied)) continue;
-    directory = state_.nodes.find_directory_state(id);
-    if (directory == nullptr) co_return true;
-    if (found && found->inode == inode && directory->former_locations.empty()) {
-      co_return directory->location == location &&
-          (*session)->get_cache().get_values().find_lookup(name, LeaseScope::kPath);
-    }
-    if (co_await state_.relocator.relocate_directory(inode, credentials).get_value() ==
-        RelocationOutcome::kRelocated) {
-      checked_nodes_.at(id) = 0;
-      co_return false;
-    }
+  const Result<Attributes> found = co_await look_up_link(**session, link);
+  directory = state_.nodes.find_directory_state(id);
+  if (directory == nullptr) co_return true;
+  if (found && found->inode == link.inode && directory->former_locations.empty()) {
+    co_return directory->location == location &&
+        (*session)->get_cache().get_values().find_lookup(link.entry, LeaseScope::kPath);
   }
-  const Result<Attributes> attributes = co_await (*session)->get_attributes(inode);
+  if (co_await state_.relocator.relocate_directory(link.inode).get_value() ==
+      RelocationOutcome::kRelocated) {
+    checked_nodes_.at(id) = 0;
+    co_return false;
+  }
+  const Result<Attributes> attributes = co_await (*session)->get_attributes(link.inode);
   co_return !attributes || attributes->link_count == 0;
 }
 

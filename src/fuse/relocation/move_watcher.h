@@ -1,12 +1,12 @@
 // getcwd sends no request, so the mount must find out by itself that a working directory has moved.
 // It keeps the names of such a directory and of its ancestors leased, and follows each recall.
+// Path walks do not depend on this; see parent_verifier.h.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <array>
-#include <vector>
 
 #include "client/session/session.h"
 #include "fuse/nodes/node_table.h"
@@ -24,18 +24,14 @@ class MoveWatcher {
   explicit MoveWatcher(MountState& state) : state_(state) {}
 
   // Watches the directory `id` and its ancestors, until the kernel forgets them or many newer ones
-  // of that `kind` replace them. `credentials` are for the lookups.
-  void watch_directory(KernelNodeId id, const Credentials& credentials, WatchKind kind);
-  // False also for a directory whose watch will soon be replaced.
-  [[nodiscard]] bool is_watched(KernelNodeId id, UserId user, WatchKind kind);
+  // of that `kind` replace them.
+  void watch_directory(KernelNodeId id, WatchKind kind);
   // Recalls reach an idle mount too, but only a renewal shows that its gateway has failed.
   Task<> renew_lease_periodically();
 
  private:
   static constexpr size_t kMaximumConcurrentCheckCount = 8;
 
-  // Of the last users of a directory, the newest first. Each may lack the right to its new path.
-  using Users = std::vector<Credentials>;
   struct Generations {
     [[nodiscard]] bool contains_node(KernelNodeId id) const {
       return current.contains(id) || older.contains(id);
@@ -48,10 +44,8 @@ class MoveWatcher {
   [[nodiscard]] Generations& get_generations(WatchKind kind) {
     return generations_[static_cast<size_t>(kind)];
   }
-  // Removes the watches that no generation contains.
-  void remove_unlisted_watches();
-  [[nodiscard]] const Users* find_credentials(KernelNodeId id) const;
-  [[nodiscard]] std::vector<KernelNodeId> list_watched_nodes() const;
+  [[nodiscard]] bool is_watched(KernelNodeId id) const;
+  [[nodiscard]] absl::flat_hash_set<KernelNodeId> list_watched_nodes() const;
   void attach_session(client::Session& session);
   void handle_recalls(std::span<const LeaseKey> keys);
   void start_checks(KernelNodeId id);
@@ -61,7 +55,6 @@ class MoveWatcher {
 
   MountState& state_;
   SessionId attached_session_;
-  absl::flat_hash_map<KernelNodeId, Users> watches_;
   // Indexed by WatchKind.
   std::array<Generations, 2> generations_;
   // The number of checks of each since its last recall or move.

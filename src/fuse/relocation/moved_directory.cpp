@@ -8,12 +8,10 @@ namespace {
 
 // The node table lacks the location `name` if its parent has only an alias.
 Future<RelocationOutcome> relocate_found_directory(MountState& state, InodeId inode,
-                                                   const KernelName& name,
-                                                   Credentials credentials) {
-  return state.relocator.relocate_directory(inode, std::move(credentials),
-                                            state.nodes.has_other_location(inode, name)
-                                                ? RelocationScope::kPath
-                                                : RelocationScope::kDirectory);
+                                                   const KernelName& name) {
+  return state.relocator.relocate_directory(inode, state.nodes.has_other_location(inode, name)
+                                                       ? RelocationScope::kPath
+                                                       : RelocationScope::kDirectory);
 }
 
 // Answers the lookup of `name` with a new node, whose requests wait until the directory has been
@@ -22,11 +20,9 @@ KernelNodeId reply_with_placeholder(Request& request, const KernelName& name,
                                     const Attributes& attributes) {
   MountState& state = request.get_state();
   const pid_t thread_id = request.get_thread_id();
-  Credentials credentials = request.read_credentials();
   const KernelNodeId id = request.reply_with_alias(name, attributes);
   state.placeholders.add_placeholder(
-      id, {relocate_found_directory(state, attributes.inode, name, std::move(credentials)),
-           name.parent, thread_id});
+      id, {relocate_found_directory(state, attributes.inode, name), name.parent, thread_id});
   return id;
 }
 
@@ -90,11 +86,10 @@ Task<Status> reply_with_moved_directory(Request& request, const KernelName& name
       get_last_relocation(state.nodes, inode) == RelocationOutcome::kUnreachable &&
       (!call.is_rename() || is_intermediate) && !state.nodes.may_be_ancestor(*id, name.parent);
   if ((has_moved && !state.nodes.needs_move(inode, name.parent)) || must_move_itself) {
-    Credentials credentials = request.read_credentials();
     state.lookups.record_reply(thread_id, DirectoryReply::kNodeInPlace);
     request.reply_with_unlisted_entry(name, attributes);
     // Replaces the temporary name if the reply has only confirmed a dentry.
-    state.relocator.relocate_directory(inode, std::move(credentials));
+    state.relocator.relocate_directory(inode);
   } else {
     reply_with_placeholder(request, name, attributes);
   }
@@ -123,19 +118,16 @@ Task<Status> follow_moves_before_rename(Request& request, KernelNodeId id) {
     if (!stack.is_getattr_outside_walk()) request.record_hidden_reference(id);
     co_return Status();
   }
-  const Credentials credentials = request.read_credentials();
   for (const KernelNodeId ancestor : state.nodes.list_possible_ancestors(id)) {
     const KernelDirectory* directory = state.nodes.find_directory_state(ancestor);
     if (directory == nullptr || ancestor == kRootNode || state.nodes.is_alias(ancestor)) continue;
     const InodeId inode = directory->attributes.inode;
-    const EntryName entry{directory->parent_inode, directory->location.name};
-    const Result<Attributes> found = co_await request.get_session()->lookup_entry(
-        credentials, entry, client::LookupDetail::kDirectoryIdentity);
+    const Result<Attributes> found =
+        co_await look_up_as_reader(*request.get_session(), get_known_link(*directory).entry);
     const bool is_in_place =
         found ? found->inode == inode : has_error(found, ErrorCode::kAccessDenied);
     if (is_in_place && !state.nodes.has_former_location(inode)) continue;
-    co_return co_await wait_for_relocation(request,
-                                           state.relocator.relocate_directory(inode, credentials));
+    co_return co_await wait_for_relocation(request, state.relocator.relocate_directory(inode));
   }
   co_return Status();
 }
@@ -238,8 +230,7 @@ Task<Status> finish_directory_lookup(Request& request, KernelNodeId node, std::s
   // The caller of a lookup may hold the parent's lock.
   if (!name.empty()) co_return Status();
   co_return co_await wait_for_relocation(
-      request, state.relocator.relocate_directory(lookup->inode, request.read_credentials(),
-                                                  RelocationScope::kDirectory));
+      request, state.relocator.relocate_directory(lookup->inode, RelocationScope::kDirectory));
 }
 
 Task<Status> wait_for_relocation(Request& request, Future<RelocationOutcome> relocation) {
@@ -255,7 +246,7 @@ void record_displacement(Request& request, KernelNodeId id, const KernelName& na
   if (node == nullptr) return;
   node->directory->add_recent_thread(request.get_thread_id());
   if (node->directory->location != name)
-    request.get_state().relocator.relocate_directory(node->inode, request.read_credentials());
+    request.get_state().relocator.relocate_directory(node->inode);
 }
 
 void reply_with_temporary_alias(Request& request, const KernelName& name,
@@ -273,7 +264,7 @@ void follow_alias(Request& request, InodeId inode, const KernelName& name) {
   MountState& state = request.get_state();
   const std::optional<KernelNodeId> id = state.nodes.expect_location(inode, name);
   if (id && !state.nodes.get_directory(*id).former_locations.empty())
-    state.relocator.relocate_directory(inode, request.read_credentials());
+    state.relocator.relocate_directory(inode);
 }
 
 }  // namespace reelfs::fuse

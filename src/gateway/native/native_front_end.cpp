@@ -1,6 +1,7 @@
 #include "gateway/native/native_front_end.h"
 
 #include "gateway/access/client_access.h"
+#include "gateway/native/directory_name.h"
 #include "protocol/export_operations.h"
 #include "topology/revocation_query.h"
 
@@ -112,6 +113,20 @@ Task<Result<Attributes>> read_exported_parent(Gateway& gateway, InodeId inode, E
 auto start_request(Gateway& gateway, GetParentRequest request, const ClientAccess* access,
                    rpc::CallContext /*call*/) {
   return read_exported_parent(gateway, request.inode, get_peer_exports(access));
+}
+
+Task<Result<FindDirectoryNameResponse>> find_exported_name(Gateway& gateway,
+                                                           FindDirectoryNameRequest request,
+                                                           InodeId export_root) {
+  CO_ASSIGN_OR_RETURN(const Attributes parent,
+                      co_await read_exported_parent(gateway, request.inode, export_root));
+  co_return co_await find_directory_name(gateway, std::move(request), parent);
+}
+
+auto start_request(Gateway& gateway, FindDirectoryNameRequest request, const ClientAccess* access,
+                   rpc::CallContext /*call*/) {
+  return find_exported_name(gateway, std::move(request),
+                            access != nullptr ? access->get_export_root() : kRootInode);
 }
 
 Task<Result<OpenDirectoryResponse>> open_directory(Gateway& gateway, OpenDirectoryRequest request,
@@ -401,16 +416,18 @@ void register_native_front_end(ShardRouter& router, Gateway& gateway) {
       PeerRole::kClient, [&router, &gateway](ListRevocationsRequest request, rpc::CallContext) {
         return list_revocations(router, gateway, request);
       });
-  register_requests<
-      LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
-      RemoveExpectedDirectoryRequest, ReplaceExpectedDirectoryRequest, ReadDirectoryRequest,
-      GetDirectoryLayoutRequest, GetAttributesRequest, SetAttributesRequest, CheckAccessRequest,
-      ReadSymlinkRequest, GetExtendedAttributeRequest, ListExtendedAttributesRequest,
-      SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest, LocateDataRequest,
-      UploadRequest, AllocateRequest, SeekRequest, SetLockRequest, TestLockRequest,
-      CreateSessionRequest, KeepAliveRequest, CloseSessionRequest, RenewLeaseRequest,
-      AcknowledgeRecallsRequest, LeasedRequest<LookupRequest>, LeasedRequest<GetAttributesRequest>,
-      LeasedRequest<ReadDirectoryRequest>, GetParentRequest, OpenDirectoryRequest>(router, gateway);
+  register_requests<LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
+                    RemoveExpectedDirectoryRequest, ReplaceExpectedDirectoryRequest,
+                    ReadDirectoryRequest, GetDirectoryLayoutRequest, GetAttributesRequest,
+                    SetAttributesRequest, CheckAccessRequest, ReadSymlinkRequest,
+                    GetExtendedAttributeRequest, ListExtendedAttributesRequest,
+                    SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest,
+                    LocateDataRequest, UploadRequest, AllocateRequest, SeekRequest, SetLockRequest,
+                    TestLockRequest, CreateSessionRequest, KeepAliveRequest, CloseSessionRequest,
+                    RenewLeaseRequest, AcknowledgeRecallsRequest, LeasedRequest<LookupRequest>,
+                    LeasedRequest<GetAttributesRequest>, LeasedRequest<ReadDirectoryRequest>,
+                    GetParentRequest, FindDirectoryNameRequest, OpenDirectoryRequest>(router,
+                                                                                      gateway);
 }
 
 }  // namespace reelfs::gateway

@@ -49,6 +49,18 @@ struct ChangedLeaseCollector {
   void operator()(const SetIdleCounters& effect) const {
     if (!effect.counters) keys.push_back({effect.directory, LeaseScope::kContent});
   }
+  // A change of only the times keeps the names of subdirectories leased.
+  void operator()(const SetDirectoryAttributes& effect) const {
+    keys.push_back({effect.directory, LeaseScope::kContent});
+    if (load_inode(view, effect.directory).map(&InodeRow::permissions) != effect.permissions)
+      add_permission_keys(effect.directory, keys);
+  }
+  void operator()(const SetPartitionPermissions& effect) const {
+    keys.push_back({effect.directory, LeaseScope::kContent});
+    const auto partition = view.get_row<PartitionRow>(make_partition_key(effect.directory));
+    if (!partition || partition->permissions != effect.permissions)
+      add_permission_keys(effect.directory, keys);
+  }
   // These change nothing that a client can have read.
   void operator()(const EraseMisplacedEntry& /*effect*/) const {}
   void operator()(const MarkPartitionIdle& /*effect*/) const {}

@@ -31,6 +31,14 @@ inline bool write_file_text(const FileDescriptor& file, std::string_view text, o
   return std::cmp_equal(pwrite(file.get_value(), text.data(), text.size(), offset), text.size());
 }
 
+// Mounts `a` again, so that its daemon lacks the rights of root.
+inline constexpr auto kSquashRootScript = R"sh(
+  reelfs export add --config cluster/client.toml --path / --network 127.0.0.1 --read-write
+  reelfs issue-credentials --directory cluster --name worker --export / --output-directory worker
+  umount a
+  until reelfs mount --config worker/client.toml a; do ((SECONDS < 30)); sleep 0.2; done
+)sh";
+
 class MountSemanticsTest : public ClusterFixture {
  protected:
   void SetUp() override {

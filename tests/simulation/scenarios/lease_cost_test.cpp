@@ -89,6 +89,17 @@ TEST_F(PathLeaseTest, IdleHolderIsToldOfAMoveAndDoesNotDelayIt) {
   EXPECT_EQ(*keys, (std::vector<LeaseKey>{{directory_, LeaseScope::kPath, "shot"}}));
 }
 
+TEST_F(PathLeaseTest, ChangeOfTheParentsTimesRecallsNoName) {
+  const LeaseKey key{directory_, LeaseScope::kPath, "shot"};
+  const LeasedValues& values = reader_.get_session().get_cache().get_values();
+  ASSERT_TRUE(is_ok(client_.run_task(
+      session_.set_attributes({.inode = directory_, .modification_time = TimeUpdate()}))));
+  EXPECT_TRUE(values.contains_key(key));
+  ASSERT_TRUE(is_ok(client_.run_task(session_.set_attributes(
+      {.inode = directory_, .mode = 0700, .modification_time = TimeUpdate()}))));
+  EXPECT_FALSE(values.contains_key(key));
+}
+
 TEST_F(PathLeaseTest, RenewalDeliversTheRecallOfAClosedConnection) {
   simulator_.run_for(2s);
   reader_.get_process().reset_connections();

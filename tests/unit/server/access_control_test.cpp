@@ -4,6 +4,7 @@
 #include "client/session/directory_reader.h"
 #include "protocol/conditional_operations.h"
 #include "protocol/export_operations.h"
+#include "protocol/location_operations.h"
 #include "restricted_client.h"
 
 namespace reelfs::server {
@@ -148,6 +149,22 @@ TEST_F(AccessControlTest, ParentIsReturnedOnlyInsideTheExport) {
   EXPECT_EQ(get_error_code(get_parent(kRootInode)), ErrorCode::kStaleInode);
   ASSERT_TRUE(is_ok(run_client(session_->rename_entry({}, {show_, "shot"}, {private_, "shot"}))));
   EXPECT_EQ(get_error_code(get_parent(shot)), ErrorCode::kStaleInode);
+}
+
+TEST_F(AccessControlTest, NameOfADirectoryIsReturnedOnlyInsideTheExport) {
+  RestrictedClient worker = start_worker();
+  const InodeId shot =
+      worker.run_task(client::resolve_path(*worker.session, {}, "/shot")).value().inode;
+  const auto find_name = [&](InodeId inode, const char* expected_name) {
+    return worker.run_task(worker.session->call(FindDirectoryNameRequest{inode, expected_name}));
+  };
+  for (const char* expected_name : {"", "shot", "other", "../private"})
+    EXPECT_EQ(find_name(shot, expected_name).value().name, "shot") << expected_name;
+  EXPECT_EQ(find_name(shot, "").value().attributes.inode, kRootInode);
+  EXPECT_EQ(get_error_code(find_name(kRootInode, "")), ErrorCode::kStaleInode);
+  EXPECT_EQ(get_error_code(find_name(private_, "")), ErrorCode::kStaleInode);
+  ASSERT_TRUE(is_ok(run_client(session_->rename_entry({}, {show_, "shot"}, {private_, "shot"}))));
+  EXPECT_EQ(get_error_code(find_name(shot, "shot")), ErrorCode::kStaleInode);
 }
 
 TEST_F(AccessControlTest, SnapshotOfADirectoryThatWasOutsideTheExportIsHidden) {

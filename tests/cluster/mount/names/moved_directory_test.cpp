@@ -317,14 +317,6 @@ constexpr auto kIdleJobScript = R"sh(
   }
 )sh";
 
-// Mounts `a` again, so that its daemon lacks the rights of root.
-constexpr auto kSquashRootScript = R"sh(
-  reelfs export add --config cluster/client.toml --path / --network 127.0.0.1 --read-write
-  reelfs issue-credentials --directory cluster --name worker --export / --output-directory worker
-  umount a
-  until reelfs mount --config worker/client.toml a; do ((SECONDS < 30)); sleep 0.2; done
-)sh";
-
 TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsWithTheRightsOfALaterUser) {
   EXPECT_TRUE(run_script(std::string(kIdleJobScript) + kSquashRootScript + R"sh(
     mkdir -p b/incoming/shot; install -d -o 4001 -m 700 b/private
@@ -346,16 +338,17 @@ TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsIntoAParentThatItsUserCannotSe
   )sh"));
 }
 
-// The check is expected to fail, because the servers refuse every lookup of the new path.
-TEST_F(MovedDirectoryTest, KnownIssueWorkingDirectoryFollowsIntoAPrivateParentWithRootSquashing) {
-  const Outcome outcome = run_script(std::string(kIdleJobScript) + kSquashRootScript + R"sh(
-    mkdir -p b/active/shot; mkdir -m 700 b/archive
+TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsThroughPrivateParentsWithRootSquashing) {
+  EXPECT_TRUE(run_script(std::string(kIdleJobScript) + kSquashRootScript + R"sh(
+    mkdir -p b/active/shot; mkdir -m 700 b/archive b/archive/season
     start_job 4001 active/shot
-    mv b/active/shot b/archive
-    sleep 2
-    [[ $(readlink /proc/$!/cwd) != */active/shot ]] || { echo "the path is" old; exit 1; }
-  )sh");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "the path is old");
+    old_path=active/shot
+    for path in archive/shot archive/season/approved archive/season/final active/shot; do
+      mv b/$old_path b/$path
+      wait_for_job_directory $! $path
+      old_path=$path
+    done
+  )sh"));
 }
 
 // The name cannot be leased during more checks than the mount makes at its highest rate.

@@ -1,0 +1,134 @@
+#include "fuse/relocation/parent_verifier.h"
+
+#include <algorithm>
+
+#include "fuse/caller/kernel_stack.h"
+#include "fuse/kernel/kernel_request.h"
+#include "fuse/relocation/moved_directory.h"
+
+namespace reelfs::fuse {
+namespace {
+
+// These end the wait of a caller that may hold a lock which the relocation needs. After ESTALE, the
+// kernel releases its locks and repeats the call. The second applies if the lock is probable.
+constexpr Duration kUninspectedCallerTimeout = 5s;
+constexpr Duration kUninspectedRenameTimeout = 250ms;
+// Only threads that were killed during a walk leave their entries behind.
+constexpr size_t kMaximumFoundLinkCount = 4096;
+
+// Returns the directory's current parent. A reclaimed directory keeps that of `link`.
+Task<Result<InodeId>> read_current_parent(client::Session& session, DirectoryLink link) {
+  const Result<Attributes> found = co_await look_up_as_reader(session, link.entry);
+  if (found && found->inode == link.inode) co_return link.entry.directory;
+  const Result<Attributes> attributes = co_await session.get_attributes(link.inode);
+  if (has_error(attributes, ErrorCode::kStaleInode)) co_return link.entry.directory;
+  co_return attributes.map(&Attributes::parent);
+}
+
+// Returns the nodes other than those of `current_parent` under which the kernel may have `id`.
+std::vector<KernelNodeId> list_former_parents(NodeTable& nodes, KernelNodeId id,
+                                              InodeId current_parent) {
+  const KernelDirectory& directory = nodes.get_directory(id);
+  std::vector<KernelNodeId> parents = {directory.location.parent};
+  for (const KernelName& name : directory.former_locations) parents.push_back(name.parent);
+  std::erase_if(parents, [&](KernelNodeId parent) {
+    return nodes.find_node(parent) == nullptr || nodes.get_node(parent).inode == current_parent;
+  });
+  return parents;
+}
+
+// True if `call` cannot use any of `parents` without a request for it.
+bool is_use_observable(NodeTable& nodes, const SystemCall& call,
+                       const std::vector<KernelNodeId>& parents) {
+  if (!call.sends_final_getattr() && (call.is_stat() || call.may_keep_hidden_reference()))
+    return false;
+  return std::ranges::none_of(parents, [&](KernelNodeId parent) {
+    return parent == kRootNode || nodes.get_directory(parent).may_be_mount_point;
+  });
+}
+
+}  // namespace
+
+Task<Status> ParentVerifier::verify_parent(Request& request, KernelNodeId id) {
+  const pid_t thread_id = request.get_thread_id();
+  const auto found_link = found_links_.extract(thread_id);
+  // The request keeps the node.
+  const KernelDirectory& directory = state_.nodes.get_directory(id);
+  const DirectoryLink link = get_known_link(directory);
+  if (link.inode == kRootInode || is_snapshot_inode(link.inode)) co_return Status();
+  const bool was_found = found_link && found_link.mapped().inode == link.inode &&
+                         found_link.mapped().entry.directory == link.entry.directory;
+  if (is_dentry_confirmed(id) &&
+      (was_found || request.get_session()->get_cache().has_parent(link.inode, link.entry))) {
+    co_return Status();
+  }
+  if (is_own_thread(thread_id)) co_return Status();
+
+  const SystemCall call = co_await state_.lookups.obtain_system_call(thread_id);
+  const KernelStack stack(call.is_known() ? read_kernel_stack(thread_id) : "");
+  if (stack.is_getattr_outside_walk()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const InodeId parent,
+                      co_await read_current_parent(*request.get_session(), link));
+  if (parent == directory.parent_inode && is_dentry_confirmed(id)) co_return Status();
+  const bool may_hold_lock = !stack.is_path_walk() && !call.sends_final_getattr();
+  CO_ASSIGN_OR_RETURN(const bool has_moved, co_await move_dentry(request, id, may_hold_lock));
+  if (has_moved) co_return Status();
+
+  // Paths without `..` stay usable if the next request can tell them apart.
+  std::vector<KernelNodeId> parents = list_former_parents(state_.nodes, id, parent);
+  if (state_.relocator.may_be_renamed(id) || !is_use_observable(state_.nodes, call, parents)) {
+    // The repeated call begins without locks, and gets the longer timeout.
+    state_.lookups.take_lookups(thread_id);
+    co_return make_error(ErrorCode::kStaleInode);
+  }
+  former_parents_[thread_id] = std::move(parents);
+  co_return Status();
+}
+
+Status ParentVerifier::admit_request(const char* request) {
+  if (former_parents_.empty()) return {};
+  const fuse_in_header header = parse_request_header(request);
+  const auto position = former_parents_.find(static_cast<pid_t>(header.pid));
+  if (position == former_parents_.end()) return {};
+  const bool is_refused = std::ranges::count(position->second, KernelNodeId(header.nodeid)) > 0;
+  // Other requests can come from a read-ahead or a security module, before the walk continues.
+  if (is_refused || header.opcode == FUSE_GETATTR || header.opcode == FUSE_LOOKUP)
+    former_parents_.erase(position);
+  return is_refused ? make_error(ErrorCode::kStaleInode) : Status();
+}
+
+Task<bool> ParentVerifier::precedes_unleased_search(Request& request, DirectoryLink link) {
+  NodeTable& nodes = request.get_state().nodes;
+  if (is_snapshot_inode(link.inode) ||
+      request.get_session()->get_cache().has_parent(link.inode, link.entry)) {
+    co_return false;
+  }
+  const std::optional<KernelNodeId> id = nodes.find_directory(link.inode);
+  if (id && nodes.get_directory(*id).may_be_mount_point) co_return false;
+  co_return KernelStack(co_await read_sleeping_stack(request.get_thread_id())).is_path_walk();
+}
+
+void ParentVerifier::record_found_link(pid_t thread_id, DirectoryLink link) {
+  if (found_links_.size() >= kMaximumFoundLinkCount) found_links_.clear();
+  found_links_.insert_or_assign(thread_id, std::move(link));
+}
+
+bool ParentVerifier::is_dentry_confirmed(KernelNodeId id) const {
+  return state_.nodes.get_directory(id).former_locations.empty() &&
+         !state_.relocator.may_be_renamed(id);
+}
+
+Task<Result<bool>> ParentVerifier::move_dentry(Request& request, KernelNodeId id,
+                                               bool may_hold_lock) {
+  const pid_t thread_id = request.get_thread_id();
+  const Future<RelocationOutcome> relocation = state_.relocator.relocate_node(id);
+  const bool may_be_rename = state_.lookups.has_looked_up_two_names(thread_id);
+  if (may_hold_lock && !co_await relocation.wait_for(may_be_rename ? kUninspectedRenameTimeout
+                                                                   : kUninspectedCallerTimeout)) {
+    co_return false;
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_relocation(request, relocation));
+  co_return co_await relocation.get_value() == RelocationOutcome::kRelocated;
+}
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,49 @@
+// The kernel resolves `..` from its dentry, without a lookup. But it first checks the right to
+// search the directory, with a getattr that does not name the next component. So no getattr of a
+// path walk succeeds until the kernel has the directory under a parent that it has had during that
+// walk.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/types.h>
+
+#include <vector>
+
+#include "fuse/relocation/directory_path.h"
+
+namespace reelfs::fuse {
+
+struct MountState;
+class Request;
+
+class ParentVerifier {
+ public:
+  explicit ParentVerifier(MountState& state) : state_(state) {}
+
+  // Must precede the reply to a getattr of the directory `id`. It does not suspend while a lease
+  // covers the directory's parent. If the dentry cannot be moved, either this function or
+  // admit_request fails with kStaleInode.
+  Task<Status> verify_parent(Request& request, KernelNodeId id);
+  // Called for every `request`, in the kernel's format. Fails if its caller may have reached the
+  // node through the `..` of a directory that has left it.
+  Status admit_request(const char* request);
+
+  // These two save a second read of a `link` without a lease. True if the caller of the lookup
+  // `request`, which has found `link`, will search that directory in the same system call.
+  static Task<bool> precedes_unleased_search(Request& request, DirectoryLink link);
+  // Follows the reply to that lookup.
+  void record_found_link(pid_t thread_id, DirectoryLink link);
+
+ private:
+  // True if the kernel is known to have the dentry under the parent that the node table has.
+  [[nodiscard]] bool is_dentry_confirmed(KernelNodeId id) const;
+  // Returns false if the dentry of `id` may still be under a former parent.
+  Task<Result<bool>> move_dentry(Request& request, KernelNodeId id, bool may_hold_lock);
+
+  MountState& state_;
+  // Both are indexed by thread id, and concern the thread's next request.
+  absl::flat_hash_map<pid_t, DirectoryLink> found_links_;
+  absl::flat_hash_map<pid_t, std::vector<KernelNodeId>> former_parents_;
+};
+
+}  // namespace reelfs::fuse
