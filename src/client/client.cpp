@@ -115,7 +115,10 @@ Task<Status> Client::fetch_node_directory(std::optional<Duration> timeout) {
   }
   if (upload_size_ == 0) {
     const auto features = co_await call(own_route_, GetClusterFeaturesRequest(), timeout);
-    if (features) set_upload_size(features->upload_size);
+    if (features) {
+      set_upload_size(features->upload_size);
+      cluster_fingerprint_ = features->fingerprint;
+    }
   }
   co_return Status();
 }

@@ -52,6 +52,8 @@ class Client {
 
   [[nodiscard]] const ClientOptions& get_options() const { return options_; }
   [[nodiscard]] NodePool& get_nodes() { return nodes_; }
+  // See ClusterFeatures::fingerprint.
+  [[nodiscard]] uint32_t get_cluster_fingerprint() const { return cluster_fingerprint_; }
   // See ClusterFeatures::upload_size.
   [[nodiscard]] uint32_t get_upload_size() const {
     return upload_size_ != 0 ? upload_size_ : kMaximumTransferSize;
@@ -90,6 +92,7 @@ class Client {
   FailoverState failover_;
   Route own_route_;
   bool has_node_directory_ = false;
+  uint32_t cluster_fingerprint_ = 0;
   // 0 until a node has reported it.
   uint32_t upload_size_ = 0;
   absl::flat_hash_map<LeaseEpoch, std::function<void(const RecallBatch&)>> recall_listeners_;

@@ -34,7 +34,8 @@ void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
   // reply to a read then locks the caller's pages, whose holder can be waiting for this daemon.
   const unsigned features = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_POSIX_LOCKS |
                             FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS |
-                            FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_CACHE_SYMLINKS;
+                            FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_CACHE_SYMLINKS |
+                            FUSE_CAP_EXPORT_SUPPORT;
   connection->want = features & connection->capable;
   connection->max_write = std::min(connection->max_write, kMaximumTransferSize);
   connection->max_background = get_background_request_limit();
@@ -58,6 +59,8 @@ Task<Status> start_serving(MountState& state, pthread_t main_thread) {
     co_return make_error(session.error().code, "cannot start a session in the cluster: {}",
                          describe_error(session.error()));
   }
+  if (const uint32_t fingerprint = state.client.get_cluster_fingerprint(); fingerprint != 0)
+    state.node_generation = fingerprint;
   const Status write_access = co_await (*session)->check_access({}, kRootInode, kAccessWrite);
   std::vector<std::string> flags = state.options.kernel_flags;
   if (has_error(write_access, ErrorCode::kReadOnly)) {

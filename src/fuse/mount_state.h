@@ -102,8 +102,9 @@ struct MountState {
   OverflowPool end_reader_pool;
   BackgroundRequests background_requests{kernel};
   SnapshotEpochs snapshot_epochs{nodes};
-  // Part of each handle of name_to_handle_at. Node ids start again in the next mount.
-  const uint32_t node_generation = static_cast<uint32_t>(get_loop().generate_random());
+  // Part of each handle of name_to_handle_at. Another cluster has the same inode numbers, so it
+  // stays random unless the cluster has a fingerprint. It does not change after the mount.
+  uint32_t node_generation = static_cast<uint32_t>(get_loop().generate_random());
   LookupHistory lookups;
   DirectoryRelocator relocator{*this};
   ParentVerifier parent_verifier{*this};

@@ -84,6 +84,8 @@ struct ClusterFeatures {
   bool has_leases = false;
   // A sequential writer uploads aligned pieces of this size.
   uint32_t upload_size = 0;
+  // The low bits of the cluster's id. 0 before feature version 4.
+  uint32_t fingerprint = 0;
 };
 
 struct GetClusterFeaturesRequest {

@@ -166,7 +166,8 @@ void Request::reply_with_node(KernelNodeId id, const Attributes& attributes) {
 }
 
 void Request::send_entry(fuse_entry_param entry) {
-  entry.generation = state_.node_generation;
+  // The kernel has created the root itself, and would disable it for another generation.
+  entry.generation = entry.ino == kRootNode.value ? 0 : state_.node_generation;
   if (expects_hidden_reference_) record_hidden_reference(KernelNodeId(entry.ino));
   KernelNode& node = state_.nodes.get_node(KernelNodeId(entry.ino));
   // The kernel opens a special file without a request.

@@ -12,9 +12,10 @@ struct HeldInode {
 namespace {
 
 Task<> count_link_removal(MountState& state, KernelNodeId id) {
+  const NodePin pin(state.nodes, id);
   ++state.nodes.get_node(id).link_removal_count;
   co_await state.file_notifier.wait_for_inode_lock(id);
-  if (KernelNode* node = state.nodes.find_node(id)) --node->link_removal_count;
+  --state.nodes.get_node(id).link_removal_count;
 }
 
 std::shared_ptr<HeldInode> hold_if_referenced(const Request& request, const KernelNode& node) {

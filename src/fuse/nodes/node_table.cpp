@@ -47,7 +47,10 @@ KernelNodeId NodeTable::add_lookup(const KernelName& name, const Attributes& att
     ++get_node(*id).lookup_count;
     get_node(*id).permissions.observe_attributes(attributes);
   } else {
-    id = add_alias(name, attributes);
+    const KernelNodeId inode_id(attributes.inode.value);
+    const bool has_inode_id =
+        !needs_alias && !is_snapshot_inode(attributes.inode) && find_node(inode_id) == nullptr;
+    id = has_inode_id ? add_node(inode_id, name, attributes) : add_alias(name, attributes);
     if (!needs_alias) ids_by_inode_[attributes.inode] = *id;
   }
   if (is_directory) {
@@ -67,8 +70,13 @@ KernelNodeId NodeTable::add_lookup(const KernelName& name, const Attributes& att
 }
 
 KernelNodeId NodeTable::add_alias(const KernelName& name, const Attributes& attributes) {
-  last_id_ = last_id_.get_next();
-  KernelNode& node = nodes_[last_id_.value];
+  last_alias_id_ = last_alias_id_.get_next();
+  return add_node(last_alias_id_, name, attributes);
+}
+
+KernelNodeId NodeTable::add_node(KernelNodeId id, const KernelName& name,
+                                 const Attributes& attributes) {
+  KernelNode& node = nodes_[id.value];
   node.inode = attributes.inode;
   node.lookup_count = 1;
   node.permissions.observe_attributes(attributes);
@@ -76,7 +84,7 @@ KernelNodeId NodeTable::add_alias(const KernelName& name, const Attributes& attr
     node.directory = std::make_unique<KernelDirectory>(KernelDirectory{
         .location = name, .parent_inode = get_node(name.parent).inode, .attributes = attributes});
   }
-  return last_id_;
+  return id;
 }
 
 void NodeTable::forget_lookups(KernelNodeId id, uint64_t lookup_count) {
@@ -193,11 +201,16 @@ void NodeTable::record_dentry_location(KernelNodeId id, const KernelName& name) 
   directories_by_name_[name] = id;
 }
 
+void NodeTable::begin_rename(KernelNodeId id) {
+  ++get_node(id).lookup_count;
+  ++get_directory(id).pending_rename_count;
+}
+
 void NodeTable::finish_rename(KernelNodeId id) {
-  if (find_node(id) == nullptr) return;
   rename_count_ = rename_count_.get_next();
   --get_directory(id).pending_rename_count;
   get_directory(id).last_rename = rename_count_;
+  forget_lookups(id, 1);
 }
 
 bool NodeTable::has_rename_since(KernelNodeId id, RenameCount start_count) const {

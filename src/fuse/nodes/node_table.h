@@ -140,6 +140,9 @@ struct KernelNode {
 
 // The inodes that the kernel knows. Each has one node, apart from aliases: nodes that stand in for
 // it in one call. The directories below an alias are aliases too.
+//
+// Outside snapshots, a node's id is its inode number, so a forgotten id can return with a new node.
+// A task that keeps state of a node while no request or handle refers to that needs a NodePin.
 class NodeTable {
  public:
   NodeTable();
@@ -182,7 +185,7 @@ class NodeTable {
   // Records that the kernel has the node at `name`, which can be older than its location.
   void record_dentry_location(KernelNodeId id, const KernelName& name);
   // The kernel moves the dentry of `id` between these two calls, after the reply to a rename.
-  void begin_rename(KernelNodeId id) { ++get_directory(id).pending_rename_count; }
+  void begin_rename(KernelNodeId id);
   void finish_rename(KernelNodeId id);
   [[nodiscard]] RenameCount get_rename_count() const { return rename_count_; }
   // True if a rename may move the dentry of `id` after get_rename_count has returned `start_count`.
@@ -211,6 +214,7 @@ class NodeTable {
   [[nodiscard]] size_t get_node_count() const { return nodes_.size(); }
 
  private:
+  KernelNodeId add_node(KernelNodeId id, const KernelName& name, const Attributes& attributes);
   [[nodiscard]] std::optional<KernelNodeId> find_resolved_node(const ResolvedName& entry) const;
   void set_location(KernelNodeId id, const KernelName& name, bool has_kernel_moved);
   // Without `parent` it removes all of them.
@@ -221,7 +225,8 @@ class NodeTable {
   absl::flat_hash_map<InodeId, KernelNodeId> ids_by_inode_;
   absl::flat_hash_map<KernelName, KernelNodeId> directories_by_name_;
   absl::flat_hash_map<KernelName, KernelNodeId> directories_by_previous_name_;
-  KernelNodeId last_id_ = kRootNode;
+  // The top bit of an inode number is set only in a snapshot.
+  KernelNodeId last_alias_id_{uint64_t{1} << 63};
   RenameCount rename_count_;
 };
 

@@ -3,6 +3,7 @@
 
 #include "fuse/caller/kernel_stack.h"
 #include "fuse/kernel/conversions.h"
+#include "fuse/nodes/handle_lookup.h"
 #include "fuse/nodes/link_removal.h"
 #include "fuse/nodes/redundant_lookup.h"
 #include "fuse/operations/dispatch.h"
@@ -231,6 +232,8 @@ void add_namespace_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t handle, fuse_ino_t parent, const char* name) {
     if (const auto node = parse_size_lookup(fuse_req_ctx(handle)->pid, name)) {
       dispatch_request(handle, serve_size_lookup, *node, std::string(name));
+    } else if (is_handle_lookup(name)) {
+      dispatch_request(handle, serve_handle_lookup, make_name(parent, name));
     } else if (is_relocator_request(handle)) {
       dispatch_request(handle, DirectoryRelocator::serve_lookup, make_name(parent, name));
     } else {

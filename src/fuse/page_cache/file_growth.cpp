@@ -58,9 +58,10 @@ Task<> store_file_size(MountState& state, KernelNodeId id, uint64_t size) {
 
 // It outlasts a request whose caller is killed.
 Task<> run_size_raise(MountState& state, KernelNodeId id, uint64_t size, Future<bool> completion) {
+  const NodePin pin(state.nodes, id);
   find_file_size(state, id)->set_raise(completion);
   co_await store_file_size(state, id, size);
-  if (KernelFileSize* file_size = find_file_size(state, id)) file_size->set_raise(std::nullopt);
+  find_file_size(state, id)->set_raise(std::nullopt);
   completion.set_value(true);
 }
 

@@ -1,6 +1,5 @@
 #include "fuse/page_cache/size_refresh.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
@@ -90,8 +89,7 @@ Task<Status> serve_size_lookup(Request& request, KernelNodeId id, std::string na
   // This request does not keep the node.
   NodeTable& nodes = request.get_state().nodes;
   if (nodes.find_node(id) == nullptr) co_return make_error(ErrorCode::kNotFound);
-  ++nodes.get_node(id).lookup_count;
-  const absl::Cleanup release_node = [&nodes, id] { nodes.forget_lookups(id, 1); };
+  const NodePin pin(nodes, id);
   CO_ASSIGN_OR_RETURN(Attributes attributes,
                       co_await request.get_session()->get_attributes(request.get_inode(id)));
   if (name.size() > kMaximumNameLength + 1) {

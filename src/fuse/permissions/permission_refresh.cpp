@@ -67,6 +67,7 @@ Task<> PermissionRefresher::run_refreshes(KernelNodeId id) {
 Task<> PermissionRefresher::run_refresh(KernelNodeId id) {
   KernelNode* node = state_.nodes.find_node(id);
   if (node == nullptr) co_return;
+  const NodePin pin(state_.nodes, id);
   const PermissionVersion version = node->permissions.get_version();
   // A daemon without CAP_DAC_READ_SEARCH opens no file handle.
   const std::string path =
@@ -84,7 +85,7 @@ Task<> PermissionRefresher::run_refresh(KernelNodeId id) {
   });
   std::erase(thread_ids_, thread_id);
   // Also after a failure: otherwise each getattr of an unreachable node would start a thread.
-  if (node = state_.nodes.find_node(id); node != nullptr) node->permissions.record_refresh(version);
+  node->permissions.record_refresh(version);
 }
 
 }  // namespace reelfs::fuse

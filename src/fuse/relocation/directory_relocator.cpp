@@ -238,6 +238,20 @@ Task<RelocationOutcome> DirectoryRelocator::move_alias(KernelNodeId id) {
   co_return RelocationOutcome::kFailed;
 }
 
+Future<Result<KernelNodeId>> DirectoryRelocator::connect_directory(InodeId inode) {
+  Future<Result<KernelNodeId>> result;
+  state_.requests.spawn_task(run_connection(inode, result));
+  return result;
+}
+
+Task<> DirectoryRelocator::run_connection(InodeId inode, Future<Result<KernelNodeId>> result) {
+  Result<KernelNodeId> id = make_error(ErrorCode::kNotFound);
+  for (int count = 0; count < kMaximumWrongPathCount && has_error(id, ErrorCode::kNotFound);
+       ++count)
+    id = co_await walk_to_directory(inode);
+  result.set_value(std::move(id));
+}
+
 Task<Result<KernelNodeId>> DirectoryRelocator::walk_to_directory(InodeId inode) {
   if (inode == kRootInode) co_return kRootNode;
   CO_ASSIGN_OR_RETURN(const auto session, co_await state_.sessions.obtain_session());

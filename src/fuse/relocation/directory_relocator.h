@@ -38,6 +38,8 @@ class DirectoryRelocator {
   // The same for the node `id`. An alias gets a temporary name in the directory's current parent.
   Future<RelocationOutcome> relocate_node(KernelNodeId id,
                                           RelocationScope scope = RelocationScope::kPath);
+  // Makes the kernel look up the path of the directory `inode`, and returns its node.
+  Future<Result<KernelNodeId>> connect_directory(InodeId inode);
   // True if the kernel may not have applied the reply to a rename of `id` yet.
   [[nodiscard]] bool may_be_renamed(KernelNodeId id) const;
 
@@ -69,8 +71,8 @@ class DirectoryRelocator {
   Task<> run_relocations(KernelNodeId id);
   Task<RelocationOutcome> walk_until_relocated(InodeId inode, RelocationScope scope);
   Task<RelocationOutcome> move_alias(KernelNodeId id);
-  // Makes the kernel look up the cluster's path of the directory `inode`, and returns its node.
-  // Fails with kNotFound if a move interferes.
+  Task<> run_connection(InodeId inode, Future<Result<KernelNodeId>> result);
+  // One attempt of connect_directory. Fails with kNotFound if a move interferes.
   Task<Result<KernelNodeId>> walk_to_directory(InodeId inode);
   // Returns the path that the node table has for `id`, unless that is `wrong_path`, or the
   // cluster's.

@@ -35,10 +35,14 @@ Task<Result<Response>> convert_response(ClientAccess access, Task<Result<Respons
 }
 
 Task<Result<ClusterFeatures>> get_cluster_features(const ShardRouter& router) {
-  co_return ClusterFeatures{.has_wide_times = true,
-                            .has_held_directories = true,
-                            .has_leases = true,
-                            .upload_size = select_upload_size(router.get_map())};
+  co_return ClusterFeatures{
+      .has_wide_times = true,
+      .has_held_directories = true,
+      .has_leases = true,
+      .upload_size = select_upload_size(router.get_map()),
+      .fingerprint = router.get_map().feature_version >= kFeatureVersion4
+                         ? static_cast<uint32_t>(router.get_map().cluster_id.value)
+                         : 0};
 }
 
 // Returns the part of a request that is measured.
@@ -117,16 +121,15 @@ auto start_request(Gateway& gateway, GetParentRequest request, const ClientAcces
 
 Task<Result<FindDirectoryNameResponse>> find_exported_name(Gateway& gateway,
                                                            FindDirectoryNameRequest request,
-                                                           InodeId export_root) {
+                                                           ExportSet exports) {
   CO_ASSIGN_OR_RETURN(const Attributes parent,
-                      co_await read_exported_parent(gateway, request.inode, export_root));
+                      co_await read_exported_parent(gateway, request.inode, std::move(exports)));
   co_return co_await find_directory_name(gateway, std::move(request), parent);
 }
 
 auto start_request(Gateway& gateway, FindDirectoryNameRequest request, const ClientAccess* access,
                    rpc::CallContext /*call*/) {
-  return find_exported_name(gateway, std::move(request),
-                            access != nullptr ? access->get_export_root() : kRootInode);
+  return find_exported_name(gateway, std::move(request), get_peer_exports(access));
 }
 
 Task<Result<OpenDirectoryResponse>> open_directory(Gateway& gateway, OpenDirectoryRequest request,

@@ -13,6 +13,7 @@ namespace {
 TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
   const std::set<uint16_t> client_methods = {
       300, 301, 302, 303, 304, 305, 308, 309,  // Directory entries
+      361,                                     // Names of directories
       307,                                     // Listing capabilities
       310, 311, 312, 313, 314, 315, 316, 317,  // Attributes
       318, 319,                                // Conditional deletions

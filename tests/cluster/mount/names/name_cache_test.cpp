@@ -291,8 +291,13 @@ TEST_F(MountNameCacheTest, DescriptorFromAFileHandleSendsARequestPerStat) {
       read_mode(AT_FDCWD, get_path(path));
       EXPECT_TRUE(does_stat_send_request(file.get_value())) << path;
     }
-    // Mount `b` has a node with the same id.
-    EXPECT_EQ(get_error_number(open_by_handle_at(other_root.get_value(), handle, O_PATH)), ESTALE);
+    const FileDescriptor other(
+        open_by_handle_at(other_root.get_value(), handle, O_PATH | O_CLOEXEC));
+    struct stat attributes = {};
+    struct stat other_attributes = {};
+    ASSERT_EQ(fstat(file.get_value(), &attributes), 0);
+    ASSERT_EQ(fstat(other.get_value(), &other_attributes), 0);
+    EXPECT_EQ(other_attributes.st_ino, attributes.st_ino);
   }
 }
 
