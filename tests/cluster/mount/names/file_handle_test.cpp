@@ -40,7 +40,7 @@ constexpr auto kEvictedHandleScript = R"sh(
   evict_inodes
   rm -r b/final
   for handle in $file $directory; do
-    [[ $(run_with_handle a $handle true 2>&1) == "Stale file handle"* ]]
+    [[ $(run_with_handle a $handle true 2>&1) == *"Stale file handle"* ]]
   done
 )sh";
 
@@ -96,7 +96,7 @@ TEST_F(FileHandleTest, KnownIssueHandleOutlastsTheMountOfAnExport) {
 TEST_F(FileHandleTest, KnownIssueHandleInASnapshotOutlastsTheEvictionOfItsInode) {
   ASSERT_TRUE(run_script(define_handle_functions() + R"sh(
     touch b/frame
-    reelfs snapshot create --config cluster/client.toml daily
+    reelfs snapshot create --config cluster/client.toml --name daily
     get_handle a/.snapshot/daily/frame >handle
     run_with_handle a "$(cat handle)" true
     evict_inodes

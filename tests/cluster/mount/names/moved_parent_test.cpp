@@ -1,4 +1,6 @@
 // `..` directly after another mount has moved a directory.
+#include <thread>
+
 #include "cluster/support/guest_mount_fixture.h"
 #include "cluster/support/mount_semantics_fixture.h"
 
@@ -26,6 +28,21 @@ constexpr auto kParentAfterMoveScript = R"sh(
   (case=descriptor; exec 9<"$a"/$case/old/shot; move_and_write renamed /proc/self/fd/9/../result)
 )sh";
 
+constexpr auto kInvisibleCallerScript = R"sh(
+  umount a
+  unshare --pid --fork reelfs mount --foreground --config cluster/client.toml a &>/dev/null &
+  until mountpoint -q a; do kill -0 $!; sleep 0.05; done
+)sh";
+
+// The node id of an alias has its top bit set, and begins the file handle.
+bool is_alias_descriptor(const FileDescriptor& file) {
+  alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> buffer = {};
+  auto* handle = new (buffer.data()) file_handle{.handle_bytes = MAX_HANDLE_SZ};
+  int mount_id = 0;
+  return name_to_handle_at(file.get_value(), "", handle, &mount_id, AT_EMPTY_PATH) == 0 &&
+         (buffer[sizeof(file_handle) + 3] & 0x80) != 0;
+}
+
 class MovedParentTest : public MountSemanticsTest {};
 
 TEST_F(MovedParentTest, ParentIsCurrentDirectlyAfterAMove) {
@@ -41,11 +58,7 @@ TEST_F(InspectableGuestMountTest, ParentIsCurrentDirectlyAfterAMove) {
 }
 
 TEST_F(MovedParentTest, ParentIsCurrentForACallerOutsideTheDaemonsPidNamespace) {
-  EXPECT_TRUE(run_script(std::string(R"sh(
-    umount a
-    unshare --pid --fork reelfs mount --foreground --config cluster/client.toml a &>/dev/null &
-    until mountpoint -q a; do kill -0 $!; sleep 0.05; done
-  )sh") + kParentAfterMoveScript));
+  EXPECT_TRUE(run_script(std::string(kInvisibleCallerScript) + kParentAfterMoveScript));
 }
 
 TEST_F(MovedParentTest, ParentIsCurrentWithoutAMetadataCache) {
@@ -71,6 +84,35 @@ TEST_F(MovedParentTest, ParentOfAPathDescriptorIsCurrentAfterEachMove) {
   }
 }
 
+// A lookup gets an alias if the local renames hold the kernel's rename mutex at that instant.
+TEST_F(MovedParentTest, ParentOfAnAliasIsCurrentAfterAnotherMove) {
+  ASSERT_TRUE(run_script(std::string(kInvisibleCallerScript) + R"sh(
+    mkdir -p a/{0/shot,1,x,y}; printf 0 >b/0/index; printf 1 >b/1/index; touch b/x/file
+  )sh"));
+  const auto rename_path = [&](const char* source, const char* destination) {
+    return rename(get_path(source).c_str(), get_path(destination).c_str());
+  };
+  std::atomic<bool> is_renaming = false;
+  const std::jthread renamer([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); usleep(100)) {
+      if (is_renaming && rename_path("a/x/file", "a/y/file") == 0)
+        rename_path("a/y/file", "a/x/file");
+    }
+  });
+  int alias_count = 0;
+  for (int round = 0; round < 1000 && alias_count < 3; ++round) {
+    ASSERT_EQ(rename_path("b/0/shot", "b/1/shot"), 0);
+    is_renaming = true;
+    const FileDescriptor shot = open_file("a/1/shot", O_PATH);
+    is_renaming = false;
+    ASSERT_EQ(rename_path("b/1/shot", "b/0/shot"), 0);
+    const FileDescriptor file(openat(shot.get_value(), "../index", O_RDONLY | O_CLOEXEC));
+    ASSERT_EQ(read_file_text(file), "0") << "round=" << round;
+    alias_count += is_alias_descriptor(shot) ? 1 : 0;
+  }
+  if (alias_count == 0) GTEST_SKIP() << "no lookup has overlapped a rename";
+}
+
 TEST_F(MovedParentTest, PrivateParentRefusesTheWriteWithRootSquashing) {
   EXPECT_TRUE(run_script(std::string(kSquashRootScript) + R"sh(
     mkdir -m 777 b/{old,old/shot,new}; mkdir -m 700 b/archive b/archive/season
@@ -90,9 +132,10 @@ TEST_F(MovedParentTest, PrivateParentRefusesTheWriteWithRootSquashing) {
 TEST_F(MovedParentTest, DetachedMountRefusesOnlyTheFormerParent) {
   EXPECT_TRUE(run_script(R"sh(
     top=$PWD
-    mkdir -p b/{old/shot,new}
-    cd a/old/shot
-    umount -l "$top"/a
+    mkdir -p c b/{old/shot,new}
+    reelfs mount --config cluster/client.toml c
+    cd c/old/shot
+    umount -l "$top"/c
     mv "$top"/b/old/shot "$top"/b/new
     echo frame >frame.tmp; mv frame.tmp frame
     test "$(cat frame)" = frame

@@ -73,6 +73,11 @@ TEST_F(MountRequestCountTest, WarmStatSendsNoRequestToTheServers) {
   EXPECT_TRUE(expect_server_requests(0, "stat $directory/file >/dev/null"));
 }
 
+TEST_F(MountRequestCountTest, WarmWalkThroughParentsSendsNoRequestToTheServers) {
+  EXPECT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file"));
+  EXPECT_TRUE(expect_server_requests(0, "env -C $directory stat ../../7/8/file >/dev/null"));
+}
+
 TEST_F(MountRequestCountTest, AncestorsOfARenamedFileAreCached) {
   ASSERT_EQ(rename(get_path("a/1/2/3/4/5/6/7/8/file").c_str(),
                    get_path("a/1/2/3/4/5/6/7/8/final").c_str()),
