@@ -14,3 +14,5 @@
 
 **Still open** for callers that the daemon cannot inspect, as the independent test of this fix found: their `chdir` looks like any other call. No fix was tried.
 `tests/known_bugs/suspects/uninspected_job_stops_following_moves.py` is an expected failure.
+
+**Fixed in 0.5.0.** The mount now checks the parent [in each path walk](../../design/parent-in-path-walk.md), so only `getcwd` of an idle process needs the watch. The script is a regression test.

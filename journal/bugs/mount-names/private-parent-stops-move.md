@@ -17,3 +17,6 @@ Assuming the old name was rejected without a trial: `getcwd` could then name ano
 rights would let them pass without that bug's fix.
 
 **Cost.** One more attempt in each check that has failed for all users.
+
+**Fixed in 0.5.0.** The mount now checks the parent [in each path walk](../../design/parent-in-path-walk.md), and reads paths without its callers' credentials. The expected failure became
+`WorkingDirectoryFollowsThroughPrivateParentsWithRootSquashing`. A daemon without root gives `ESTALE` for `..`.

@@ -10,3 +10,6 @@
 A lease on a name that its parent's attribute changes do not recall would need a new kind of lease.
 
 **Test.** `tests/known_bugs/suspects/touched_parent_delays_following.py` is an expected failure.
+
+**Fixed in 0.5.0.** The mount now checks the parent [in each path walk](../../design/parent-in-path-walk.md). A change of only the times also recalls no name any more, which needed no new kind of lease
+(`PathLeaseTest.ChangeOfTheParentsTimesRecallsNoName`). The script is a regression test.
