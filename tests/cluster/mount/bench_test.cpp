@@ -32,7 +32,7 @@ TEST_F(MountBenchTest, HeadlineTasksShareMountsAndSeeEveryReleaseAndMove) {
   EXPECT_TRUE(run_script(R"(
     reelfs bench task --config cluster/client.toml --headline --sessions 4 --sessions-per-mount 2 \
       --duration 2 --release-rate 5 --move-rate 50 --json >report
-    jq --exit-status '.is_headline and .stale_task_count == 0 and
+    jq --exit-status '.is_headline == false and .stale_task_count == 0 and
       .phases.first_task.operation_count == 4 and
       .phases.publish.operation_count == 4 * .operation_count and
       .phases.release.operation_count > 0 and .phases.move.operation_count > 0' report
@@ -70,9 +70,10 @@ TEST_F(MountBenchTest, OrdinaryUsersOfTheFarmDeleteTheirFiles) {
 TEST_F(MountBenchTest, CountsTheRequestsOfOnePublish) {
   ASSERT_TRUE(start_cluster(3));
   EXPECT_TRUE(run_script(R"(
-    reelfs bench hot-publish --config cluster/client.toml --truncate --sessions 1 --duration 4 \
+    reelfs bench hot-publish --config cluster/client.toml --headline --sessions 1 --duration 4 \
       --idle-time 60 --count-requests --json >report
-    jq --exit-status '.requests_per_operation | .create == 1 and .rename == 1' report)"));
+    jq --exit-status '.is_headline and
+      (.requests_per_operation | .create == 1 and .rename == 1)' report)"));
 }
 
 TEST_F(MountBenchTest, RefusesMoreMountsThanTheThreadLimitAllows) {

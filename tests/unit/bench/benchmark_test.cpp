@@ -250,7 +250,7 @@ CO_TEST_F(BenchmarkTest, FillWritesItsSharesOfInlineFilesAndExtents) {
       if (name.ends_with(".exr")) ++counts_by_size[state_.files.at(inode).size];
     }
   }
-  EXPECT_EQ(counts_by_size, (std::map<uint64_t, size_t>{{0, 225}, {2 << 10, 60}, {32 << 10, 15}}));
+  EXPECT_EQ(counts_by_size, (std::map<uint64_t, size_t>{{0, 225}, {2 << 10, 60}, {80 << 10, 15}}));
   options_.file_count = 900;
   EXPECT_GT(co_await count_violations("fill", Defect::kCorruptWrite), 0);
 }
