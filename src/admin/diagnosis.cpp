@@ -113,8 +113,7 @@ class Diagnosis {
       get_problem(is_full ? Health::kDegraded : Health::kHealthy,
                   fmt::format("the disk of {} is {}", describe_node(node.id),
                               is_full ? "full" : "nearly full"),
-                  "remove other programs' files from the disk, delete files, or add nodes with "
-                  "'reelfs node add'");
+                  describe_space_remedy("remove other programs' files from the disk, add nodes with 'reelfs node add'"));
     }
     if (const std::chrono::duration<double> error = answer->clock_error; error != 0s) {
       get_problem(Health::kHealthy,
@@ -142,7 +141,7 @@ class Diagnosis {
     const controller::ClusterCapacity& capacity = status_.capacity;
     if (capacity.available_bytes >= capacity.total_bytes / controller::kNearlyFullDivisor) return;
     const bool is_full = capacity.available_bytes == 0;
-    std::string remedy = "delete files, or add nodes with 'reelfs node add'";
+    std::string remedy = describe_space_remedy("add nodes with 'reelfs node add'");
     if (!capacity.limiting_domains.empty()) {
       remedy += fmt::format("; these failure domains need disks: {}",
                             fmt::join(capacity.limiting_domains, ", "));
@@ -153,14 +152,23 @@ class Diagnosis {
         std::move(remedy));
   }
 
+  // Adds the deletions that free space to `alternatives`.
+  [[nodiscard]] std::string describe_space_remedy(std::string_view alternatives) const {
+    const std::vector<SnapshotInfo>& snapshots = map_.snapshot_catalog.snapshots;
+    if (snapshots.empty()) return fmt::format("{}, or delete files", alternatives);
+    return fmt::format(
+        "{}, or delete snapshots and then files; a deleted file frees no space while a snapshot has "
+        "it, so begin with the oldest: 'reelfs snapshot delete --name {}'",
+        alternatives, snapshots.front().name);
+  }
+
   void examine_evacuation() {
     std::vector<const controller::NodeStatus*> answers;
     answers.reserve(status_.nodes.size());
     for (const auto& node : status_.nodes) answers.push_back(node ? &*node : nullptr);
     if (controller::can_finish_evacuation(map_, {map_, answers})) return;
     get_problem(Health::kDegraded, "the remaining disks lack the space for a rebuild or a drain",
-                "add disks or delete files, or cancel the drain with 'reelfs disk resume' or "
-                "'reelfs node resume'");
+                describe_space_remedy("add disks, cancel the drain with 'reelfs disk resume' or 'reelfs node resume'"));
   }
 
   // A disk is slow only in comparison with the others, so none is if most have a high latency.
@@ -394,7 +402,7 @@ class Diagnosis {
     // Chunks move off a full disk while others have space, and examine_capacity covers the rest.
     if (controller::get_writable_bytes(disk.usage) == 0) {
       get_problem(Health::kHealthy, fmt::format("{} is full", name),
-                  "remove other programs' files from the disk, delete files, or add disks");
+                  describe_space_remedy("remove other programs' files from the disk, add disks"));
     }
     if (state == NodeState::kDraining && disk.usage.has_unread_range) {
       get_problem(Health::kHealthy,

@@ -86,6 +86,7 @@ Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest reques
   ReportNodeResponse response{{.usage = get_current_usage()},
                               silent_nodes_,
                               disks_.summarize_disks(node, get_loop().get_time())};
+  if (get_map().feature_version >= kFeatureVersion4) response.write_limit = write_limit_;
   if (version < get_map().version) response.summary.update = get_update(version);
   co_return response;
 }
@@ -416,9 +417,19 @@ void Leader::summarize_usage() {
     statuses.push_back(is_counted ? &*status : nullptr);
     if (is_counted && get_writable_bytes(*status) == 0) full_nodes.push_back(node.id);
   }
-  const ClusterCapacity capacity = compute_capacity(get_map(), statuses);
+  write_limit_ = compute_write_limit(get_map(), observation.list_statuses());
+  const TargetTable targets(get_map(), statuses);
+  returning_space_.record_targets(get_map(), targets, get_loop().get_time());
+  const ClusterCapacity capacity = compute_capacity(get_map(), targets);
   if (capacity.total_bytes == 0) return;
   FileSystemUsage usage{capacity.total_bytes, capacity.available_bytes};
+  // That admits metadata for full disks, which only the write limit protects.
+  if (usage.available_bytes == 0 && get_map().feature_version >= kFeatureVersion4) {
+    const TargetTable forecast =
+        returning_space_.add_to_targets(get_map(), targets, get_loop().get_time());
+    usage.available_bytes =
+        std::min(compute_capacity(get_map(), forecast).available_bytes, usage.total_bytes);
+  }
   for (const auto& [shard, leader] : observation.leaders) {
     usage.inode_count += leader->byte_count / kEstimatedBytesPerInode;
   }

@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "controller/capacity/returning_space.h"
 #include "controller/commands/snapshot_coordinator.h"
 #include "controller/health/disk_states.h"
 #include "controller/health/silent_nodes.h"
@@ -146,6 +147,8 @@ class Leader {
   WaitList silence_reported_;
   std::vector<NodeId> silent_nodes_;
   uint64_t silent_nodes_version_ = 0;
+  ReturningSpace returning_space_;
+  WriteLimit write_limit_ = router_.get_write_limit();
   std::optional<FileSystemUsage> usage_;
   // The nodes that usage_ counts with 0 available bytes.
   std::vector<NodeId> full_nodes_;

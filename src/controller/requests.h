@@ -27,6 +27,8 @@ struct ReportNodeResponse {
   // See SilentNodeDetector::list_silent_nodes.
   std::vector<NodeId> silent_nodes;
   DiskSummary disks;
+  // See compute_write_limit. It is unlimited before feature version 4.
+  WriteLimit write_limit;
 };
 
 struct NodeReport {

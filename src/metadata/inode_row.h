@@ -63,12 +63,12 @@ struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   // allocated_bytes does not include it.
   FileTail tail;
   std::optional<CreatingOpen> creating_open;
-  // Set by reclaim_blocks, after which load_inode fails.
+  // Only release 0.4.0 sets it, for an orphan without its blocks. load_inode then fails.
   bool is_partly_reclaimed = false;
   // Not for directories: the directory that has every link without a link row, or InodeId() if that
   // is not known. Before feature version 4, only regular files have one.
   InodeId link_directory;
-  // True if the inline row exists and is longer than inline_size.
+  // True if the inline row exists and is longer than inline_size. Only release 0.4.0 sets it.
   bool has_truncated_inline_row = false;
   // See metadata/links/link_rows.h. From feature version 4.
   uint32_t link_row_count = 0;

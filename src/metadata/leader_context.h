@@ -8,6 +8,7 @@
 #include "metadata/options.h"
 #include "metadata/session/expired_sessions.h"
 #include "metadata/snapshot/history.h"
+#include "metadata/space_admission.h"
 #include "metadata/transaction/rows.h"
 #include "runtime/task_scope.h"
 #include "storage/leadership.h"
@@ -62,6 +63,7 @@ class LeaderContext {
   [[nodiscard]] ShardRouter& get_router() const { return router_; }
   [[nodiscard]] const Options& get_options() const { return options_; }
   [[nodiscard]] LockTable& get_locks() { return locks_; }
+  [[nodiscard]] SpaceAdmission& get_space() { return space_; }
   [[nodiscard]] session::ExpiredSessions& get_expired_sessions() { return expired_sessions_; }
 
   // As proposed.
@@ -88,6 +90,7 @@ class LeaderContext {
   TaskScope& tasks_;
   uint64_t last_issued_counter_ = 0;
   LockTable locks_;
+  SpaceAdmission space_{*this, router_};
   session::ExpiredSessions expired_sessions_;
   snapshot::SnapshotState snapshot_state_;
   uint64_t snapshot_state_version_ = 0;

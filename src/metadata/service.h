@@ -5,7 +5,7 @@
 
 #include "metadata/lane_resources.h"
 #include "metadata/shard_leader.h"
-#include "metadata/space_admission.h"
+#include "metadata/space_requests.h"
 #include "storage/replica_set.h"
 
 namespace reelfs::metadata {
@@ -45,8 +45,10 @@ class MetadataService {
       CO_ASSIGN_OR_RETURN(leader, co_await wait_for_leader(request.shard));
     }
     leader->count_request();
-    if (kNeedsSpace<Request> && has_space_shortage(*leader))
-      co_await confirm_space_shortage(*leader);
+    if (const std::optional<SpaceUse> use = get_largest_space_use(request.request);
+        use && leader->get_space().is_restricted()) {
+      CO_RETURN_IF_ERROR(co_await leader->get_space().wait_for_admission(*use));
+    }
     co_return co_await handler(*leader, std::move(request.request));
   }
 

@@ -1,71 +1,160 @@
 #include "metadata/space_admission.h"
 
+#include <algorithm>
+#include <ranges>
+
+#include "metadata/leader_context.h"
+#include "runtime/test_hooks.h"
 #include "topology/space_query.h"
 
 namespace reelfs::metadata {
 namespace {
 
+using FractionalSeconds = std::chrono::duration<double>;
+
 // The controller sends the available bytes every second.
 constexpr Duration kMaximumSummaryAge = 1250ms;
 // The age of the disk measurements behind a summary of 0 bytes when it arrives.
 constexpr Duration kMaximumMeasurementAge = 1500ms;
-constexpr Duration kSummaryPollInterval = 50ms;
-// Comparable to the inode row and the request record, which every change writes.
-constexpr uint64_t kMaximumUncheckedRewriteBytes = 256;
+constexpr Duration kSpacePollInterval = 50ms;
 static_assert(kMaximumMeasurementAge + kMaximumSummaryAge < kDefaultShardTimeout);
+// A shard may save, or exceed, this much of its rate.
+constexpr Duration kCreditBurst = 500ms;
+// A request then returns to its sender, so that abandoned ones do not accumulate.
+constexpr Duration kCreditTimeout = 1s;
+// Removals continue even if the steps that never wait, such as NFS opens, exceed the rate.
+constexpr Duration kUncreditedReleaseInterval = 100ms;
 
-bool is_summary_overdue(const ShardRouter& router) {
-  return get_loop().get_time() - router.get_available_bytes_time() > kMaximumSummaryAge;
+tl::unexpected<Error> make_rate_error(const WriteLimit& limit) {
+  return make_error(ErrorCode::kUnavailable,
+                    "a nearly full disk limits each shard to {} bytes per second",
+                    limit.shard_bytes_per_second);
 }
 
 }  // namespace
 
-Status check_available_space(const LeaderContext& leader, uint64_t byte_count) {
-  const ShardRouter& router = leader.get_router();
-  if (const auto available_bytes = router.get_available_bytes();
+Status SpaceAdmission::admit_change(SpaceUse use, InodeId inode, uint64_t byte_count) {
+  if (use == SpaceUse::kNewData) RETURN_IF_ERROR(check_available_bytes(byte_count));
+  const WriteLimit& limit = router_.get_write_limit();
+  if (limit.is_unlimited()) return {};
+  if (use == SpaceUse::kNewData
+          ? limit.is_below_margin
+          : limit.is_margin_exhausted && (use == SpaceUse::kGrowth || may_snapshot_have(inode))) {
+    record_coverage("metadata.change_exceeds_margin");
+    return make_error(
+        has_shortage() ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
+        "a metadata disk has space only for deletions, of snapshots before their files");
+  }
+  // The requests that have waited together run together.
+  if (use != SpaceUse::kRelease &&
+      compute_credit_delay(leader_.get_leadership().get_proposed_bytes()) > kCreditBurst)
+    return make_rate_error(limit);
+  return {};
+}
+
+bool SpaceAdmission::is_restricted() const {
+  return !router_.get_write_limit().is_unlimited() || has_shortage();
+}
+
+Task<Status> SpaceAdmission::wait_for_admission(SpaceUse largest_use) {
+  const WriteLimit& limit = router_.get_write_limit();
+  if (!co_await wait_for_credit_until(get_loop().get_time() + kCreditTimeout)) {
+    if (largest_use != SpaceUse::kRelease || get_loop().get_time() < next_uncredited_release_time_)
+      co_return make_rate_error(limit);
+    next_uncredited_release_time_ = get_loop().get_time() + kUncreditedReleaseInterval;
+  }
+  if ((largest_use == SpaceUse::kNewData || limit.is_margin_exhausted) && has_shortage())
+    co_await confirm_shortage();
+  co_return Status();
+}
+
+Task<> SpaceAdmission::wait_for_credit() { co_await wait_for_credit_until(TimePoint::max()); }
+
+// If only the leader's disk is full, the leadership or the replica is about to move.
+Status SpaceAdmission::check_available_bytes(uint64_t byte_count) const {
+  if (const auto available_bytes = router_.get_available_bytes();
       available_bytes && *available_bytes < byte_count) {
-    return make_error(is_summary_overdue(router) ? ErrorCode::kUnavailable : ErrorCode::kNoSpace,
+    const bool is_summary_overdue =
+        get_loop().get_time() - router_.get_available_bytes_time() > kMaximumSummaryAge;
+    return make_error(is_summary_overdue ? ErrorCode::kUnavailable : ErrorCode::kNoSpace,
                       "the cluster has {} bytes available", *available_bytes);
   }
-  if (!leader.get_leadership().is_low_on_space()) return {};
+  if (!leader_.get_leadership().is_low_on_space()) return {};
   const bool can_move =
-      leader.get_leadership().has_healthy_successor() || router.can_bypass_full_disks();
+      leader_.get_leadership().has_healthy_successor() || router_.can_bypass_full_disks();
   return make_error(can_move ? ErrorCode::kUnavailable : ErrorCode::kNoSpace,
-                    "the disk of node {} is full", router.get_own_node());
+                    "the disk of node {} is full", router_.get_own_node());
 }
 
-Status check_space_for_history(const LeaderContext& leader, storage::View& view, const Key& key) {
-  Status status = check_available_space(leader);
-  return status || leader.get_history().would_copy_row(view, key) ? status : Status();
+bool SpaceAdmission::has_shortage() const {
+  return has_error(check_available_bytes(), ErrorCode::kNoSpace);
 }
 
-Status check_space_for_rewrite(const LeaderContext& leader, storage::View& view, const Key& key,
-                               uint64_t remaining_bytes) {
-  return remaining_bytes > kMaximumUncheckedRewriteBytes
-             ? check_available_space(leader)
-             : check_space_for_history(leader, view, key);
-}
-
-bool has_space_shortage(const LeaderContext& leader) {
-  return has_error(check_available_space(leader), ErrorCode::kNoSpace);
-}
-
-Task<> confirm_space_shortage(const LeaderContext& leader) {
-  const ShardRouter& router = leader.get_router();
+// Waits until has_shortage is false, or is based on measurements from after this call.
+Task<> SpaceAdmission::confirm_shortage() {
   const TimePoint confirmation_time = get_loop().get_time() + kMaximumMeasurementAge;
-  if (router.get_available_bytes() == 0) {
-    const Result<bool> is_full = co_await leader.get_router().call_leader(
+  if (router_.get_available_bytes() == 0) {
+    const Result<bool> is_full = co_await leader_.get_router().call_leader(
         kControllerShard, ConfirmFullClusterRequest(), kFullClusterQueryTimeout);
     if (is_full.value_or(false)) co_return;
   }
   // Space has returned, or a node does not answer. The periodic summaries decide.
-  while (has_space_shortage(leader)) {
+  while (has_shortage()) {
     // Without a summary, the leader's own disk decides.
     const TimePoint update_time =
-        router.get_available_bytes() ? router.get_available_bytes_time() : get_loop().get_time();
+        router_.get_available_bytes() ? router_.get_available_bytes_time() : get_loop().get_time();
     if (update_time >= confirmation_time) break;
-    co_await sleep_for(kSummaryPollInterval);
+    co_await sleep_for(kSpacePollInterval);
   }
+}
+
+// A shard drops a deleted snapshot up to a second after the catalog does.
+bool SpaceAdmission::may_snapshot_have(InodeId inode) const {
+  for (const auto& snapshot : std::views::reverse(leader_.get_snapshot_state().snapshots)) {
+    if (!router_.get_map().snapshot_catalog.has_epoch_ended(snapshot.epoch))
+      return !snapshot.precedes_inode(inode);
+  }
+  return false;
+}
+
+uint64_t SpaceAdmission::update_rate() {
+  const TimePoint now = get_loop().get_time();
+  if (change_time_ < now - kShardActivityWindow / 2) activity_start_time_ = now;
+  const uint64_t proposed_bytes = leader_.get_leadership().get_proposed_bytes();
+  if (std::exchange(observed_bytes_, proposed_bytes) != proposed_bytes) change_time_ = now;
+  const WriteLimit& limit = router_.get_write_limit();
+  return now - activity_start_time_ >= kShardActivityWindow ? limit.active_shard_bytes_per_second
+                                                            : limit.shard_bytes_per_second;
+}
+
+Duration SpaceAdmission::compute_credit_delay(uint64_t proposed_bytes) {
+  if (router_.get_write_limit().is_unlimited()) return {};
+  const auto rate = static_cast<double>(update_rate());
+  const double maximum_bytes = static_cast<double>(leader_.get_leadership().get_proposed_bytes()) +
+                               rate * FractionalSeconds(kCreditBurst).count();
+  const TimePoint now = get_loop().get_time();
+  // The steps from before the limit are not charged.
+  credited_bytes_ =
+      credit_time_ < router_.get_write_limit_start_time()
+          ? maximum_bytes
+          : std::min(maximum_bytes,
+                     credited_bytes_ + rate * FractionalSeconds(now - credit_time_).count());
+  credit_time_ = now;
+  return std::chrono::ceil<Duration>(
+      FractionalSeconds((static_cast<double>(proposed_bytes) - credited_bytes_) / rate));
+}
+
+// Later steps do not prolong the wait, so a flood of requests cannot starve the reclamation.
+Task<bool> SpaceAdmission::wait_for_credit_until(TimePoint deadline) {
+  const uint64_t proposed_bytes = leader_.get_leadership().get_proposed_bytes();
+  while (leader_.get_leadership().is_active()) {
+    const Duration delay = compute_credit_delay(proposed_bytes);
+    if (delay <= Duration()) break;
+    if (get_loop().get_time() >= deadline) co_return false;
+    record_coverage("metadata.change_awaits_credit");
+    co_await sleep_for(std::min(delay, kSpacePollInterval));
+  }
+  co_return true;
 }
 
 }  // namespace reelfs::metadata

@@ -19,6 +19,10 @@ constexpr Duration kManifestTimeout = 500ms;
 constexpr Duration kPeerMapTimeout = 1s;
 // A removed node serves as a gateway until every client has refreshed its list of nodes.
 constexpr Duration kRemovedNodeLifetime = 2min;
+// The log measures the disk this often.
+constexpr Duration kWriteLimitInterval = 250ms;
+// For a full cluster before feature version 4, in which no node reports its limit.
+constexpr WriteLimit kUnreportedWriteLimit{.shard_bytes_per_second = uint64_t{64} << 10};
 
 Task<Result<FeatureVersion>> get_supported_version() { co_return kNewestFeatureVersion; }
 
@@ -53,6 +57,7 @@ NodeAgent::NodeAgent(NodeContext& context, std::span<LaneSlot> lanes, DataDiskSe
       [this](controller::MeasureSpaceRequest, rpc::CallContext) { return measure_space(); });
   tasks_.spawn_task(refresh_statistics());
   tasks_.spawn_task(run_reports());
+  tasks_.spawn_task(update_write_limits());
 }
 
 Task<> NodeAgent::hand_over_leaderships() {
@@ -109,6 +114,9 @@ Task<NodeStatus> NodeAgent::collect_status() {
   status.file_system_id = context_.file_system_id;
   status.disk_usage.has_unread_range = context_.chunk_store->has_unread_range();
   status.disk_report = disk_report;
+  write_limiter_.record_replicas(status.replicas, get_loop().get_time());
+  if (router_.get_map().feature_version >= kFeatureVersion4)
+    status.write_limit = write_limiter_.get_own_limit();
   status.scrub = context_.chunk_store->get_scrub_log().get_status(get_loop().get_wall_time());
   context_.statistics.set_value(status);
   co_return status;
@@ -160,6 +168,23 @@ Task<> NodeAgent::refresh_statistics() {
   }
 }
 
+Task<> NodeAgent::update_write_limits() {
+  WriteLimit installed_limit;
+  while (true) {
+    co_await sleep_for(kWriteLimitInterval);
+    const TimePoint now = get_loop().get_time();
+    write_limiter_.record_space(context_.storage->get_space(), now);
+    WriteLimit limit = write_limiter_.get_effective_limit(now);
+    if (router_.get_map().feature_version < kFeatureVersion4 && router_.get_available_bytes() == 0)
+      limit.restrict_to(kUnreportedWriteLimit);
+    if (std::exchange(installed_limit, limit) == limit) continue;
+    co_await call_on_lanes(lanes_, [limit](Lane& lane) {
+      lane.get_router().set_write_limit(limit);
+      return true;
+    });
+  }
+}
+
 Task<> NodeAgent::run_reports() {
   while (true) {
     const TimePoint next_report_time =
@@ -195,6 +220,7 @@ Task<Result<controller::ClusterSummary>> NodeAgent::call_controller(controller::
   auto response = co_await router_.call_leader(
       kControllerShard, controller::ReportNodeRequest{std::move(report)}, timeout);
   CO_RETURN_IF_ERROR(response);
+  write_limiter_.record_cluster_limit(response->write_limit, get_loop().get_time());
   co_await install_disk_summary(std::move(response->disks));
   if (response->silent_nodes != silent_nodes_) {
     silent_nodes_ = std::move(response->silent_nodes);

@@ -8,6 +8,7 @@
 #include "server/data_disk_set.h"
 #include "server/lane.h"
 #include "server/map_confirmer.h"
+#include "server/write_limiter.h"
 
 namespace reelfs::server {
 
@@ -31,6 +32,7 @@ class NodeAgent {
 
   Task<Result<std::vector<DivergentReplica>>> list_divergent_replicas();
   Task<> refresh_statistics();
+  Task<> update_write_limits();
   Task<> run_reports();
   // Returns the newer map that the controller, or else another node, has.
   Task<std::optional<ClusterMap>> send_report();
@@ -50,6 +52,7 @@ class NodeAgent {
   ShardRouter& router_;
   WorkerPool& manifest_pool_;
   TimePoint start_time_;
+  WriteLimiter write_limiter_{start_time_};
   // The map that the data directory should have, until it has been stored.
   std::shared_ptr<const ClusterMap> unstored_map_;
   // Of the last write of the manifest, whether it succeeded or not.

@@ -97,6 +97,7 @@ Status Leadership::finish_step(bool keeps_writes, StepReceipt* receipt) {
   } else if (keeps_writes && !view_.writes_.empty()) {
     Bytes payload = view_.encode_writes();
     if (payload.size() <= raft::kMaximumPayloadSize) {
+      proposed_bytes_ += payload.size();
       outcome = {group_->propose_entry(std::move(payload)), true};
       view_.move_writes_to_cache(outcome.index);
     } else {

@@ -50,6 +50,8 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   // True while the disk is so full that operations which add data must be refused.
   [[nodiscard]] bool is_low_on_space() const;
   [[nodiscard]] bool has_healthy_successor() const;
+  // The size of all entries that the steps of this leadership have proposed.
+  [[nodiscard]] uint64_t get_proposed_bytes() const { return proposed_bytes_; }
   // Requires is_active(), which holds in the body of a step.
   [[nodiscard]] raft::GroupStatus get_group_status() const;
 
@@ -109,6 +111,7 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   ShardId shard_;
   Term term_;
   LogIndex commit_index_;
+  uint64_t proposed_bytes_ = 0;
   std::optional<NodeId> successor_hint_;
   RowCache cache_;
   View view_{cache_};

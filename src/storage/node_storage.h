@@ -36,6 +36,7 @@ class NodeStorage {
   [[nodiscard]] DiskId get_disk_id() const { return log_->get_disk_id(); }
   [[nodiscard]] bool is_low_on_space() const { return log_->is_low_on_space(); }
   [[nodiscard]] bool is_out_of_space() const { return log_->is_out_of_space(); }
+  [[nodiscard]] raft::SpaceMeasurement get_space() const { return log_->get_space(); }
   [[nodiscard]] uint64_t get_log_entry_count() const { return log_->get_entry_count(); }
   [[nodiscard]] raft::SharedLog& get_log() { return *log_; }
   // Shards use the keys whose first byte is at most 0x80.

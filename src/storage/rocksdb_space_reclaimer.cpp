@@ -1,5 +1,6 @@
 #include "storage/rocksdb_space_reclaimer.h"
 
+#include <rocksdb/concurrent_task_limiter.h>
 #include <rocksdb/metadata.h>
 #include <spdlog/spdlog.h>
 
@@ -7,6 +8,8 @@
 #include <condition_variable>
 #include <filesystem>
 #include <fstream>
+#include <optional>
+#include <utility>
 
 namespace reelfs::storage {
 namespace {
@@ -21,9 +24,14 @@ constexpr int kSearchPauseFactor = 4;
 // Space is scarce below this much. That is well before the chunk store or the log refuses data.
 constexpr uint64_t kScarceSpaceBytes = uint64_t{8} << 30;
 constexpr uint64_t kScarceSpaceDiskDivisor = 4;
+// RocksDB extends a compaction to twice its limit, and a manual one may run beside it.
+constexpr uint64_t kScarceSpaceCompactionDivisor = 4;
 // The share of garbage that is worth a compaction: normally, and while space is scarce.
 constexpr uint64_t kGarbagePercent = 33;
 constexpr uint64_t kScarceSpaceGarbagePercent = 2;
+// That share of a large store exceeds the disk's margin. Garbage above both this size and the
+// available space is therefore worth it too.
+constexpr uint64_t kScarceSpaceGarbageBytes = uint64_t{256} << 20;
 // Every flush creates a blob file, however small, and each takes a file descriptor.
 constexpr uint64_t kSurplusBlobFileLimit = 1024;
 constexpr uint64_t kExpectedBlobFileBytes = uint64_t{16} << 20;
@@ -32,6 +40,8 @@ struct StoreStatistics {
   uint64_t row_count = 0;
   uint64_t tombstone_count = 0;
   uint64_t table_bytes = 0;
+  // The rows above the last level, each of which may replace an older one.
+  uint64_t upper_row_count = 0;
   uint64_t blob_count = 0;
   uint64_t blob_bytes = 0;
   // The blobs that compactions have found to be erased or replaced.
@@ -48,6 +58,8 @@ StoreStatistics collect_store_statistics(rocksdb::DB& database) {
     for (const rocksdb::SstFileMetaData& file : level.files) {
       statistics.row_count += file.num_entries;
       statistics.tombstone_count += file.num_deletions;
+      if (&level != &metadata.levels.back())
+        statistics.upper_row_count += file.num_entries - file.num_deletions;
     }
   }
   if (uint64_t count = 0;
@@ -63,27 +75,38 @@ StoreStatistics collect_store_statistics(rocksdb::DB& database) {
   return statistics;
 }
 
-bool should_relocate_blobs(const StoreStatistics& statistics, bool is_below_space_threshold) {
+// Returns the garbage that a disk with scarce space tolerates, or nothing if it has enough space.
+std::optional<uint64_t> compute_garbage_limit(const StoreStatistics& statistics,
+                                              const std::filesystem::space_info& space) {
+  if (space.available >= std::min(kScarceSpaceBytes, space.capacity / kScarceSpaceDiskDivisor))
+    return std::nullopt;
+  return std::min(
+      (statistics.blob_bytes + statistics.table_bytes) * kScarceSpaceGarbagePercent / 100,
+      std::max<uint64_t>(space.available, kScarceSpaceGarbageBytes));
+}
+
+bool should_relocate_blobs(const StoreStatistics& statistics,
+                           std::optional<uint64_t> garbage_limit) {
   if (statistics.live_blob_bytes.size() >
       kSurplusBlobFileLimit + statistics.blob_bytes / kExpectedBlobFileBytes) {
     return true;
   }
-  if (is_below_space_threshold) {
-    return statistics.garbage_bytes * 100 >
-           (statistics.blob_bytes + statistics.table_bytes) * kScarceSpaceGarbagePercent;
-  }
+  if (garbage_limit) return statistics.garbage_bytes > *garbage_limit;
   return statistics.garbage_bytes > kExpectedBlobFileBytes &&
          statistics.garbage_bytes * 100 >
              (statistics.blob_bytes + statistics.table_bytes) * kGarbagePercent;
 }
 
 // A tombstone does not say how large its row was, so each may stand for a row or for a blob.
-bool may_tombstones_hide_garbage(const StoreStatistics& statistics) {
+uint64_t estimate_hidden_garbage(const StoreStatistics& statistics,
+                                 const std::filesystem::space_info& space) {
   const uint64_t mean_bytes =
       std::max(statistics.table_bytes / std::max<uint64_t>(statistics.row_count, 1),
                statistics.blob_bytes / std::max<uint64_t>(statistics.blob_count, 1));
-  return statistics.tombstone_count * mean_bytes * 100 >
-         (statistics.blob_bytes + statistics.table_bytes) * kScarceSpaceGarbagePercent;
+  // Most recent rows replace nothing, so they count only once they rival the available space.
+  const uint64_t replaced_bytes = statistics.upper_row_count * mean_bytes;
+  return statistics.tombstone_count * mean_bytes +
+         (replaced_bytes > space.available / 2 ? replaced_bytes : 0);
 }
 
 // Returns the fraction of the blob files, from the oldest, whose live values fit in `byte_limit`.
@@ -180,15 +203,15 @@ Duration RocksDbSpaceReclaimer::run_step() {
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(database_.GetName(), error);
   if (error) return kReclamationInterval;
-  const bool is_below_space_threshold =
-      space.available < std::min(kScarceSpaceBytes, space.capacity / kScarceSpaceDiskDivisor);
   const StoreStatistics statistics = collect_store_statistics(database_);
+  const std::optional<uint64_t> garbage_limit = compute_garbage_limit(statistics, space);
+  limit_temporary_space(garbage_limit.has_value());
   rocksdb::Status status;
   Duration pause = kReclamationInterval;
-  if (should_relocate_blobs(statistics, is_below_space_threshold)) {
+  if (should_relocate_blobs(statistics, garbage_limit)) {
     // The copies form the newest files, so successive steps reach every file.
     status = compact_all_tables(select_blob_file_fraction(statistics, space.available / 4));
-  } else if (is_below_space_threshold && may_tombstones_hide_garbage(statistics)) {
+  } else if (garbage_limit && estimate_hidden_garbage(statistics, space) > *garbage_limit) {
     const auto start_time = std::chrono::steady_clock::now();
     status = compact_all_tables(0);
     pause += kSearchPauseFactor * (std::chrono::steady_clock::now() - start_time);
@@ -196,6 +219,18 @@ Duration RocksDbSpaceReclaimer::run_step() {
   if (status.ok() || is_cancelled_) return pause;
   spdlog::warn("reclaiming the space of erased metadata failed: {}", status.ToString());
   return kFailedCompactionPause;
+}
+
+void RocksDbSpaceReclaimer::limit_temporary_space(bool is_space_scarce) {
+  if (std::exchange(is_temporary_space_limited_, is_space_scarce) == is_space_scarce) return;
+  const uint64_t compaction_bytes =
+      options_.max_compaction_bytes / (is_space_scarce ? kScarceSpaceCompactionDivisor : 1);
+  // The option takes effect even if a full disk refuses the options file.
+  database_.SetOptions({{"max_compaction_bytes", std::to_string(compaction_bytes)}})
+      .PermitUncheckedError();
+  options_.compaction_thread_limiter->SetMaxOutstandingTask(is_space_scarce ? 1 : -1);
+  options_.sst_file_manager->SetDeleteRateBytesPerSecond(
+      is_space_scarce ? 0 : deleted_bytes_per_second_);
 }
 
 rocksdb::Status RocksDbSpaceReclaimer::compact_all_tables(double blob_file_fraction) {

@@ -2,6 +2,7 @@
 
 #include <rocksdb/db.h>
 #include <rocksdb/listener.h>
+#include <rocksdb/sst_file_manager.h>
 
 #include <atomic>
 #include <functional>
@@ -39,7 +40,8 @@ class FullDiskListener final : public rocksdb::EventListener {
 // before it frees any, whatever the available space, and overlooks garbage in the newer files.
 class RocksDbSpaceReclaimer {
  public:
-  // `listener` is one of the listeners of `database`.
+  // `listener` is one of the listeners of `database`, which has an sst_file_manager and a
+  // compaction_thread_limiter.
   RocksDbSpaceReclaimer(rocksdb::DB& database, std::shared_ptr<FullDiskListener> listener);
 
   // See KeyValueStore::set_full_disk_handler.
@@ -49,14 +51,20 @@ class RocksDbSpaceReclaimer {
   void run_until_stopped(const std::stop_token& stop_token);
   // Returns the pause before the next step.
   Duration run_step();
+  // With scarce space, one small compaction runs at a time, and its inputs are deleted at once.
+  void limit_temporary_space(bool is_space_scarce);
   // Also copies the live values out of the oldest `blob_file_fraction` of the blob files.
   rocksdb::Status compact_all_tables(double blob_file_fraction);
 
   rocksdb::DB& database_;
+  const rocksdb::Options options_ = database_.GetOptions();
+  const int64_t deleted_bytes_per_second_ =
+      options_.sst_file_manager->GetDeleteRateBytesPerSecond();
   std::shared_ptr<FullDiskListener> listener_;
   std::mutex handler_mutex_;
   std::function<void()> full_disk_handler_;
   bool needs_resumption_ = false;
+  bool is_temporary_space_limited_ = false;
   std::atomic<bool> is_cancelled_ = false;
   std::jthread thread_;
 };

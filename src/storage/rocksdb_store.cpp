@@ -1,6 +1,7 @@
 #include "storage/rocksdb_store.h"
 
 #include <rocksdb/advanced_cache.h>
+#include <rocksdb/concurrent_task_limiter.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/options.h>
@@ -36,7 +37,7 @@ constexpr uint64_t kMinimumBlobSize = 4096;
 // These two bound the space that a compaction needs before it frees any.
 constexpr uint64_t kBlobFileBytes = uint64_t{32} << 20;
 constexpr uint64_t kMaximumTablesPerCompaction = 8;
-constexpr uint64_t kFileSizeDiskDivisor = 128;
+constexpr uint64_t kFileSizeDiskDivisor = 256;
 // A cache-only scan that meets more tombstones than this is repeated on a worker.
 constexpr uint64_t kCacheOnlyTombstoneLimit = 1024;
 // A table file has at most this much in the disk's queue, where it delays the Raft log's fdatasync.
@@ -115,6 +116,7 @@ rocksdb::Options make_database_options(const CacheSizes& sizes, size_t table_byt
   options.table_properties_collector_factories.push_back(
       std::make_shared<RangeDeletionCollectorFactory>());
   options.max_background_jobs = 4;
+  options.compaction_thread_limiter.reset(rocksdb::NewConcurrentTaskLimiter("compactions", -1));
   options.bytes_per_sync = kBytesPerSync;
   options.strict_bytes_per_sync = true;
   options.writable_file_max_buffer_size = kBytesPerSync;

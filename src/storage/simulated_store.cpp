@@ -4,12 +4,16 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "runtime/simulated/disk.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::storage {
 namespace {
 
 constexpr uint64_t kSimulatedRewriteSlack = 16384;
+// As with RocksDB, a compaction on a small disk needs at most this part of it.
+constexpr uint64_t kSimulatedCompactionDiskDivisor = 32;
+constexpr uint64_t kSimulatedRowOverheadBytes = 8;
 
 using SimulatedRows = std::map<std::string, Bytes, std::less<>>;
 
@@ -115,7 +119,8 @@ class SimulatedStore final : public KeyValueStore {
       if (!has_error(status, ErrorCode::kNoSpace)) return status;
       static_cast<void>(disk_.remove_file(temporary_path_));
     }
-    return write_record(*file_, file_size_, unflushed_writes_);
+    RETURN_IF_ERROR(write_record(*file_, file_size_, unflushed_writes_));
+    return compact_if_space_is_low();
   }
 
   uint64_t estimate_byte_count(std::string_view begin, std::string_view end) override {
@@ -189,6 +194,24 @@ class SimulatedStore final : public KeyValueStore {
     RETURN_IF_ERROR(disk_.rename_file(temporary_path_, path_));
     file_ = std::move(file);
     return disk_.sync_directory("");
+  }
+
+  // Models RocksDbSpaceReclaimer. RocksDB frees its inputs piece by piece, so the disk's capacity
+  // does not apply to the whole second copy that rewrite_file makes.
+  Status compact_if_space_is_low() {
+    auto* const disk = dynamic_cast<SimulatedDisk*>(&disk_);
+    if (disk == nullptr) return {};
+    ASSIGN_OR_RETURN(const DiskUsage usage, disk->get_usage());
+    const uint64_t compacted_bytes = live_byte_count_ + kSimulatedRowOverheadBytes * rows_->size();
+    if (file_size_ <= compacted_bytes + kSimulatedRewriteSlack + usage.available_bytes / 4 ||
+        usage.available_bytes <
+            std::min(compacted_bytes, usage.total_bytes / kSimulatedCompactionDiskDivisor)) {
+      return {};
+    }
+    disk->set_capacity(usage.total_bytes + file_size_);
+    const Status status = rewrite_file();
+    disk->set_capacity(usage.total_bytes);
+    return status;
   }
 
   Disk& disk_;

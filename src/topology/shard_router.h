@@ -10,6 +10,7 @@
 #include "runtime/task_scope.h"
 #include "runtime/wait_list.h"
 #include "topology/cluster_map.h"
+#include "topology/write_limit.h"
 
 namespace reelfs {
 
@@ -114,6 +115,14 @@ class ShardRouter {
   // True if the cluster has space, so that the controller is about to route around full disks. Also
   // true while the controller's first report is due.
   [[nodiscard]] bool can_bypass_full_disks() const;
+  // Applies to the shards that this lane leads.
+  [[nodiscard]] const WriteLimit& get_write_limit() const { return write_limit_; }
+  // The time since which the limit has not been unlimited.
+  [[nodiscard]] TimePoint get_write_limit_start_time() const { return write_limit_start_time_; }
+  void set_write_limit(const WriteLimit& limit) {
+    if (write_limit_.is_unlimited()) write_limit_start_time_ = get_loop().get_time();
+    write_limit_ = limit;
+  }
 
  private:
   // How requests reach one lane of a node.
@@ -203,6 +212,8 @@ class ShardRouter {
   uint64_t total_bytes_ = 0;
   uint64_t available_bytes_ = 0;
   TimePoint available_bytes_expiry_time_;
+  WriteLimit write_limit_;
+  TimePoint write_limit_start_time_;
   TimePoint start_time_ = get_loop().get_time();
   TaskScope searches_;
 };

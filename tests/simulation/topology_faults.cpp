@@ -128,6 +128,18 @@ bool has_space_for_all_copies(const FaultContext& context) {
     }
     return cluster.get_data_disk_count(node) > 0;
   });
+  // Two racks share the copies evenly, as far as each has the nodes for that.
+  for (size_t rack = 0; rack < 2 && cluster.get_rack_count() == 2; ++rack) {
+    const auto count_rack_nodes = [rack](const std::vector<NodeId>& candidates) -> size_t {
+      return std::ranges::count_if(candidates,
+                                   [rack](NodeId node) { return node.value % 2 == rack; });
+    };
+    if (count_rack_nodes(nodes) <
+        std::min<size_t>(cluster.get_replica_count() / 2,
+                         count_rack_nodes(list_unretired_nodes(context)))) {
+      return false;
+    }
+  }
   return satisfies_rack_limit(cluster, nodes);
 }
 

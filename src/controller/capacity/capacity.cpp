@@ -235,7 +235,10 @@ bool has_space_for_copies(const ClusterMap& map, const TargetTable& targets,
 
 ClusterCapacity compute_capacity(const ClusterMap& map,
                                  std::span<const NodeStatus* const> statuses) {
-  const TargetTable targets(map, statuses);
+  return compute_capacity(map, TargetTable(map, statuses));
+}
+
+ClusterCapacity compute_capacity(const ClusterMap& map, const TargetTable& targets) {
   const DomainSpace flash(map, targets, StorageClass::kFlashReplicated,
                           &TargetStatus::writable_bytes);
   const DomainSpace available = flash.find_storable_bytes() == 0
@@ -261,6 +264,17 @@ ClusterCapacity compute_capacity(const ClusterMap& map,
   }
   std::ranges::sort(capacity.limiting_domains);
   return capacity;
+}
+
+WriteLimit compute_write_limit(const ClusterMap& map, std::span<const NodeStatus* const> statuses) {
+  const bool can_move_replicas =
+      has_space_for_copies(map, {map, statuses}, StorageClass::kFlashReplicated);
+  WriteLimit limit;
+  for (const NodeStatus* status : statuses) {
+    if (status != nullptr && (!can_move_replicas || get_writable_bytes(*status) > 0))
+      limit.restrict_to(status->write_limit);
+  }
+  return limit;
 }
 
 bool leaves_space_for_writes(const ClusterMap& map, const TargetTable& current,

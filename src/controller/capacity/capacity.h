@@ -29,6 +29,12 @@ inline constexpr uint64_t kNearlyFullDivisor = 20;
 // Counts the active nodes that have a status. `statuses` is indexed by NodeId.
 [[nodiscard]] ClusterCapacity compute_capacity(const ClusterMap& map,
                                                std::span<const NodeStatus* const> statuses);
+[[nodiscard]] ClusterCapacity compute_capacity(const ClusterMap& map, const TargetTable& targets);
+
+// Returns the strictest limit in `statuses`, which has nullptr for a silent node. A full node
+// counts only if the others lack the space to take over its replicas.
+[[nodiscard]] WriteLimit compute_write_limit(const ClusterMap& map,
+                                             std::span<const NodeStatus* const> statuses);
 
 // True if moves that turn `current` into `forecast` leave a tenth of the capacity available, or
 // half of what is available now. That must hold for metadata, and for large files both with and

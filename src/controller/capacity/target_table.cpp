@@ -8,9 +8,6 @@
 namespace reelfs::controller {
 namespace {
 
-// Less than this does not hold a batch of chunks.
-constexpr uint64_t kMinimumWritableBytes = uint64_t{4} << 20;
-
 void copy_garbage_bytes(const chunk::ChunkUsage& usage, TargetStatus& target) {
   target.garbage_bytes = usage.segment_bytes - std::min(usage.segment_bytes, usage.live_bytes);
   target.reclaimable_bytes = usage.count_reclaimable_bytes();

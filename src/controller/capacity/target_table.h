@@ -8,6 +8,9 @@
 
 namespace reelfs::controller {
 
+// Less than this does not hold a batch of chunks.
+inline constexpr uint64_t kMinimumWritableBytes = uint64_t{4} << 20;
+
 // Both return the bytes of file data that a disk accepts. 0 means that it is full.
 [[nodiscard]] uint64_t get_writable_bytes(const chunk::ChunkUsage& usage);
 [[nodiscard]] uint64_t get_writable_bytes(const NodeStatus& status);
@@ -73,6 +76,12 @@ class TargetTable {
   void set_available_bytes(StorageTarget target, uint64_t available_bytes) {
     targets_[get_index(target)].writable_bytes =
         get_writable_bytes(chunk::ChunkUsage{.available_bytes = available_bytes});
+  }
+  // The same for a disk that may be absent now.
+  void assume_writable_bytes(StorageTarget target, uint64_t writable_bytes) {
+    TargetStatus& status = targets_[get_index(target)];
+    status.is_alive = true;
+    status.writable_bytes = writable_bytes;
   }
 
  private:

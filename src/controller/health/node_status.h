@@ -9,6 +9,7 @@
 #include "chunk/scrub_status.h"
 #include "raft/status.h"
 #include "topology/cluster_map.h"
+#include "topology/write_limit.h"
 
 namespace reelfs::controller {
 
@@ -87,6 +88,8 @@ struct NodeStatus {
   chunk::ScrubStatus scrub;
   // Equal for the disks that share a file system, or zero if unknown.
   uint64_t file_system_id = 0;
+  // What its own disk needs. From feature version 4.
+  WriteLimit write_limit;
 
   // The sums over the metadata disk and the data disks.
   [[nodiscard]] chunk::ChunkUsage sum_disk_usage() const;

@@ -302,8 +302,8 @@ void GroupPlanner::move_member_off_full_disk(ChunkGroupInfo& group) {
     const size_t index = source.second;
     // Lack of space never puts more members into one failure domain.
     const auto conflicts = placement.count_conflicts(group, index, group.get_member_target(index));
-    // The destination keeps more space than the source had, so the moves end.
-    const int64_t margin_bytes = std::max<int64_t>(source.first, 0);
+    // The destination keeps more space than the source had, so the moves end, and stays writable.
+    const int64_t margin_bytes = std::max<int64_t>(source.first, kMinimumWritableBytes);
     const auto is_allowed = [&](StorageTarget target) {
       return can_hold(target, group, margin_bytes) &&
              placement.count_conflicts(group, index, target) <= conflicts;

@@ -114,11 +114,9 @@ Task<Result<rpc::Empty>> set_extended_attribute(ShardLeader& leader,
     RETURN_IF_ERROR(check_attribute_write(request.credentials, row));
     ExtendedAttributeMap attributes = load_attribute_map(view, request.inode, row);
     RETURN_IF_ERROR(change_attribute(attributes, request));
-    RETURN_IF_ERROR(request.mode == ExtendedAttributeMode::kRemove
-                        ? check_space_for_rewrite(leader, view,
-                                                  make_extended_attributes_key(request.inode),
-                                                  compute_attribute_sizes(attributes).total_bytes)
-                        : check_available_space(leader));
+    RETURN_IF_ERROR(leader.get_space().admit_change(
+        request.mode == ExtendedAttributeMode::kRemove ? SpaceUse::kRewrite : SpaceUse::kNewData,
+        request.inode));
     if (attributes.empty()) {
       view.erase_row(make_extended_attributes_key(request.inode));
     } else {

@@ -60,14 +60,6 @@ void ContentEditor::store_inline_data(const Bytes& data) {
     view_.erase_row(Key(Table::kTruncatedInlineRow, inode_.value));
 }
 
-void ContentEditor::hide_inline_data(uint32_t size) {
-  row_.allocated_bytes -= row_.inline_size - size;
-  row_.inline_size = size;
-  row_.has_truncated_inline_row = true;
-  view_.put_row(Key(Table::kTruncatedInlineRow, inode_.value), rpc::Empty());
-  outcome_.has_hidden_inline_data = true;
-}
-
 void ContentEditor::store_block(uint64_t index, const ExtentList& old_extents,
                                 const ExtentList& new_extents, bool retains_old_chunks) {
   if (old_extents == new_extents) return;

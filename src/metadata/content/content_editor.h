@@ -22,7 +22,6 @@ struct EditOutcome {
   // The file whose tail should move to a chunk.
   std::optional<InodeId> due_tail;
   bool has_started_erasure = false;
-  bool has_hidden_inline_data = false;
   // The edit failed with kConflict, and can succeed after an erasure or a compaction has advanced.
   bool is_blocked = false;
 };
@@ -47,10 +46,7 @@ class ContentEditor {
   // Makes `range` read as zeros, without changing the size.
   Status erase_range(ByteRange range);
   Status set_size(uint64_t size);
-  // Makes the inline data from `size` on a hole, without a change of its row that a snapshot would
-  // have to copy. Requires size < inline_size.
-  void hide_inline_data(uint32_t size);
-  // Frees the bytes that hide_inline_data has left in the row.
+  // Frees the bytes beyond inline_size. See InodeRow::has_truncated_inline_row.
   void trim_inline_row() { store_inline_data(reader_.load_inline_data()); }
   // Erases all content of an inode that is being reclaimed, or schedules the erasure.
   void discard_content();

@@ -1,7 +1,6 @@
 #include "metadata/content/data_operations.h"
 
 #include "metadata/attributes/attribute_rules.h"
-#include "metadata/attributes/set_attributes.h"
 #include "metadata/content/edit_file.h"
 #include "metadata/space_admission.h"
 #include "runtime/test_hooks.h"
@@ -108,7 +107,7 @@ Task<Result<WriteResponse>> commit_write(ShardLeader& leader, CommitWriteRequest
         ASSIGN_OR_RETURN(const ByteRange range,
                          make_writable_range(write.offset.value_or(row.size), length));
         if (!range.is_empty() || request.chunk || !request.uploaded_extents.empty()) {
-          RETURN_IF_ERROR(check_available_space(leader));
+          RETURN_IF_ERROR(leader.get_space().admit_change(SpaceUse::kNewData, write.inode));
           RETURN_IF_ERROR(request.uploaded_extents.empty()
                               ? store_data(request, range, view, editor)
                               : store_uploads(request.uploaded_extents, view, editor));
@@ -133,21 +132,15 @@ Task<Result<Attributes>> allocate_range(ShardLeader& leader, AllocateRequest req
         RETURN_IF_ERROR(
             check_data_access(request.credentials, request.token, row.permissions, kAccessWrite));
         if (request.zeroes_range) {
-          if (range.end < row.inline_size) {
-            RETURN_IF_ERROR(check_space_for_rewrite(leader, view, make_inline_key(request.inode),
-                                                    row.inline_size));
-          } else if (range.begin < row.inline_size) {
-            prepare_inline_truncation(leader, view, request.inode,
-                                      static_cast<uint32_t>(range.begin), editor);
-          }
-          // Only a compaction limits the extents that holes create, and it needs space.
-          if (would_exceed_extent_limit(ContentReader(view, request.inode, row), range,
-                                        leader.get_options().files)) {
-            RETURN_IF_ERROR(check_available_space(leader));
-          }
+          // Only a compaction limits the extents that holes create, and it writes a chunk.
+          const bool needs_compaction = would_exceed_extent_limit(
+              ContentReader(view, request.inode, row), range, leader.get_options().files);
+          RETURN_IF_ERROR(leader.get_space().admit_change(
+              needs_compaction ? SpaceUse::kNewData : SpaceUse::kGrowth, request.inode));
           RETURN_IF_ERROR(editor.erase_range(range));
         } else {
-          RETURN_IF_ERROR(check_available_space(leader, count_unallocated_bytes(row, range)));
+          RETURN_IF_ERROR(leader.get_space().admit_change(SpaceUse::kNewData, request.inode,
+                                                          count_unallocated_bytes(row, range)));
         }
         if (!request.keeps_size) row.size = std::max(row.size, range.end);
         record_content_change(row, request.credentials, leader.make_change_context());

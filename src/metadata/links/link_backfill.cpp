@@ -41,7 +41,8 @@ Task<Status> record_shard_links(ShardLeader& leader, InodeId directory, ShardId 
   CO_ASSIGN_OR_RETURN(const std::vector<InodeId> inodes,
                       co_await leader.get_router().call_leader(inode_shard, std::move(query)));
   if (inodes.empty()) co_return {};
-  CO_RETURN_IF_ERROR(check_available_space(leader));
+  co_await leader.get_space().wait_for_credit();
+  CO_RETURN_IF_ERROR(leader.get_space().admit_change(SpaceUse::kNewData, directory));
   LockHolder locks(leader.get_locks(), leader.make_age());
   Planner planner(leader, locks.get_age());
   for (const DirectoryEntry& entry : entries) {

@@ -32,10 +32,6 @@ void ContentMaintenance::handle_outcome(const EditOutcome& outcome) {
     has_erasures_ = true;
     erasure_waiter_.notify_all();
   }
-  if (outcome.has_hidden_inline_data) {
-    has_truncated_rows_ = true;
-    truncation_waiter_.notify_all();
-  }
   if (outcome.due_tail && moving_tails_.size() < kMaximumTailMoveCount &&
       moving_tails_.insert(*outcome.due_tail).second) {
     leader_.spawn_task(run_tail_move(*outcome.due_tail));
@@ -86,6 +82,7 @@ Task<Status> ContentMaintenance::continue_erasure(InodeId inode) {
     if (stored_row) view.put_row(make_inode_key(inode), row);
     return {};
   };
+  co_await leader_.get_space().wait_for_credit();
   CO_RETURN_IF_ERROR(co_await leader_.get_leadership().execute_step(erase_blocks));
   handle_outcome(outcome);
   progress_waiters_.notify_all();
@@ -95,6 +92,7 @@ Task<Status> ContentMaintenance::continue_erasure(InodeId inode) {
 Task<Status> ContentMaintenance::trim_inline_rows() {
   const Key table(Table::kTruncatedInlineRow);
   std::string cursor(table);
+  bool has_remaining_rows = false;
   const auto list_rows = [&](storage::View& view) -> Result<std::vector<storage::Row>> {
     return view.scan_rows(cursor, table.get_prefix_end(), kConcurrentErasureCount);
   };
@@ -102,17 +100,16 @@ Task<Status> ContentMaintenance::trim_inline_rows() {
     CO_ASSIGN_OR_RETURN(const auto rows,
                         co_await leader_.get_leadership().evaluate_step(list_rows));
     if (rows.empty()) {
-      while (!std::exchange(has_truncated_rows_, false)) co_await truncation_waiter_.wait();
+      if (!std::exchange(has_remaining_rows, false)) co_return Status();
       co_await sleep_for(kTrimRetryDelay);
       cursor = std::string(table);
       continue;
     }
     cursor = storage::get_successor_key(rows.back().key);
-    // Concurrent trims would all pass the space check before any of them has used space.
     for (const storage::Row& row : rows) {
       const Result<bool> is_trimmed =
           co_await trim_inline_row(InodeId(Key::parse_integer(row.key, 0)));
-      has_truncated_rows_ |= !is_trimmed.value_or(false);
+      has_remaining_rows |= !is_trimmed.value_or(false);
     }
     // A step on cached rows does not return to the event loop.
     co_await sleep_for(Duration());
@@ -123,13 +120,13 @@ Task<Result<bool>> ContentMaintenance::trim_inline_row(InodeId inode) {
   const auto trim_row = [&](storage::View& view) -> Result<bool> {
     Result<InodeRow> row = load_inode(view, inode);
     if (!row || !row->has_truncated_inline_row) return true;
-    if (!check_space_for_rewrite(leader_, view, make_inline_key(inode), row->inline_size))
-      return false;
+    if (!leader_.get_space().admit_change(SpaceUse::kRewrite, inode)) return false;
     EditOutcome outcome;
     ContentEditor(view, inode, *row, leader_.get_options().files, outcome).trim_inline_row();
     view.put_row(make_inode_key(inode), *row);
     return true;
   };
+  co_await leader_.get_space().wait_for_credit();
   co_return co_await leader_.get_leadership().execute_step(trim_row);
 }
 

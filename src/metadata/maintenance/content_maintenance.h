@@ -26,7 +26,7 @@ class ContentMaintenance {
 
   // Runs for the whole term, and begins with the erasures that earlier leaders left.
   Task<Status> run_erasures();
-  // Runs for the whole term. Trims each truncated inline row once that needs no copy, or has space.
+  // Trims the truncated inline rows that leaders of release 0.4.0 have left.
   Task<Status> trim_inline_rows();
   // Called after the edit is committed, or was blocked.
   void handle_outcome(const EditOutcome& outcome);
@@ -53,8 +53,6 @@ class ContentMaintenance {
   ReplacedChunkReleaser& releaser_;
   bool has_erasures_ = true;
   WaitList erasure_waiter_;
-  bool has_truncated_rows_ = false;
-  WaitList truncation_waiter_;
   // The blocks that are queued or being compacted. A dropped one is queued by its next write.
   std::set<BlockId> compacting_blocks_;
   // Those of them whose last attempt found that no node has the data.

@@ -8,8 +8,5 @@ namespace reelfs::metadata::file {
 // left to a pending erasure. Adds to `outcome`.
 void reclaim_inode(storage::View& view, InodeId inode, InodeRow row, const Options& options,
                    EditOutcome& outcome);
-// Erases only the blocks and the tail of an inode whose reclamation has to wait. Adds to `outcome`.
-void reclaim_blocks(storage::View& view, InodeId inode, InodeRow row, const Options& options,
-                    EditOutcome& outcome);
 
 }  // namespace reelfs::metadata::file

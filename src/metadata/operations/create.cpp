@@ -49,7 +49,7 @@ Task<Result<CreateResponse>> plan_create(Planner& planner, const CreateRequest& 
   if (is_device && request.credentials.user != kRootUser)
     co_return make_error(ErrorCode::kNotPermitted);
   ShardLeader& leader = planner.get_leader();
-  CO_RETURN_IF_ERROR(check_available_space(leader));
+  CO_RETURN_IF_ERROR(leader.get_space().admit_change(SpaceUse::kNewData, entry.name.directory));
 
   // After one wait for a shard without a leader, the directory stays on this shard.
   const bool may_use_other_shard =

@@ -16,7 +16,8 @@ Task<Result<Attributes>> plan_link(Planner& planner, const LinkRequest& request,
   if (row.link_count == 0 && row.anonymous_state != AnonymousState::kAwaitsLink)
     co_return make_error(ErrorCode::kNotFound);
   if (row.link_count >= kMaximumLinkCount) co_return make_error(ErrorCode::kTooManyLinks);
-  CO_RETURN_IF_ERROR(check_available_space(planner.get_leader()));
+  CO_RETURN_IF_ERROR(
+      planner.get_leader().get_space().admit_change(SpaceUse::kNewData, request.inode));
   Attributes attributes = make_attributes(request.inode, row);
   // Another shard's `row` may be a deposed leader's, and CheckInode omits its size and times.
   const ShardId shard = get_home_shard(request.inode);

@@ -16,6 +16,7 @@ Task<EncodedReply> plan_directory_attributes(Planner& planner,
   if (request.size) co_return make_error(ErrorCode::kIsDirectory);
   const ChangeContext context = planner.get_leader().make_change_context();
   CO_RETURN_IF_ERROR(file::apply_attribute_changes(request, context, row));
+  CO_RETURN_IF_ERROR(planner.get_leader().get_space().admit_change(SpaceUse::kRewrite, directory));
 
   SetDirectoryAttributes effect{directory, row.permissions};
   if (request.access_time) effect.access_time = row.access_time;

@@ -29,15 +29,6 @@ Duration get_poll_interval(const LeaderContext& leader) {
          static_cast<int64_t>(1 + (shard_count - 1) / options.shard_calls_per_tick);
 }
 
-// If a snapshot has the inode, its reclamation copies the large rows, and frees no space.
-bool has_space_to_reclaim(const LeaderContext& leader, storage::View& view, InodeId inode,
-                          const InodeRow& row) {
-  return (!file::has_inline_row(row) ||
-          check_space_for_history(leader, view, file::make_inline_key(inode))) &&
-         (!row.has_extended_attributes ||
-          check_space_for_history(leader, view, make_extended_attributes_key(inode)));
-}
-
 }  // namespace
 
 Task<Status> OrphanReclaimer::run_cycles() {
@@ -253,18 +244,13 @@ Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
             newly_deferred_inodes[inode] = row->change_counter;
           continue;
         }
-        if (row && row->link_count == 0 && !has_space_to_reclaim(leader_, view, inode, *row)) {
-          record_coverage("session.reclamation_awaits_space");
-          file::reclaim_blocks(view, inode, std::move(*row), leader_.get_options().files, outcome);
-          has_held_orphans_ = true;
-          continue;
-        }
         view.erase_row(Key(Table::kOrphan, inode.value));
         if (!row || row->link_count > 0) continue;
         file::reclaim_inode(view, inode, std::move(*row), leader_.get_options().files, outcome);
       }
       return outcome;
     };
+    co_await leader_.get_space().wait_for_credit();
     Result<file::EditOutcome> result = co_await leadership.evaluate_step(reclaim_batch, &receipt);
     // The history of very fragmented blocks can exceed a step, until its snapshots are deleted.
     if (has_error(result, ErrorCode::kValueTooLarge)) {

@@ -89,6 +89,13 @@ BucketRow decode_earlier_entries(const std::optional<Bytes>& value, const ShardS
   return bucket;
 }
 
+// No snapshot shows this change of an inode's row, and a full cluster cannot refuse it.
+bool is_first_lock(const std::optional<Bytes>& old_value, const std::optional<Bytes>& new_value) {
+  if (!old_value || !new_value) return false;
+  auto row = storage::decode_row<InodeRow>(*old_value);
+  return !std::exchange(row.was_ever_locked, true) && encode_value(row) == new_value->get_view();
+}
+
 // Makes the inode numbers in `value` refer to `snapshot`.
 std::optional<Bytes> tag_value(Table table, std::optional<Bytes> value,
                                const ShardSnapshot& snapshot) {
@@ -174,6 +181,7 @@ bool History::would_copy_row(storage::View& view, std::string_view key,
       decode_earlier_entries(value, newest).empty())
     return false;
   if (view.get_value(make_current_history_key(key))) return false;
+  if (get_table(key) == Table::kInode && is_first_lock(view.get_value(key), value)) return false;
   return value || is_partition_key(key) || !is_unlinked_everywhere(view, get_key_inode(key));
 }
 

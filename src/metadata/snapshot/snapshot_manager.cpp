@@ -148,6 +148,7 @@ Task<Status> SnapshotManager::purge_history() {
     CO_ASSIGN_OR_RETURN(progress, co_await leader_.get_leadership().execute_step(purge_page));
     maintenance_.handle_outcome(progress.outcome);
     co_await sleep_for(kPurgePause);
+    co_await leader_.get_space().wait_for_credit();
   }
   co_return Status();
 }

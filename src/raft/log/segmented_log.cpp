@@ -1,6 +1,7 @@
 #include "raft/log/segmented_log.h"
 
 #include <algorithm>
+#include <bit>
 #include <iterator>
 
 #include "base/check.h"
@@ -12,6 +13,9 @@ namespace {
 constexpr uint64_t kMinimumSegmentBytes = 512;
 // Offsets within a segment have 32 bits.
 constexpr uint64_t kMaximumSegmentBytes = uint64_t{1} << 30;
+// The margin of a small disk must hold several segments.
+constexpr uint64_t kSegmentDiskDivisor = 128;
+constexpr uint64_t kSmallSegmentBytes = uint64_t{1} << 20;
 // A batch takes no further submission once it fills this fraction of a segment.
 constexpr uint64_t kBatchSegmentDivisor = 4;
 constexpr size_t kPreparedSegmentCount = 2;
@@ -48,7 +52,12 @@ Result<std::unique_ptr<SegmentedLog>> SegmentedLog::open_log(Process& process,
                       options.retained_segment_count);
   }
   ASSIGN_OR_RETURN(const LogIdentity identity, open_log_identity(process, options.initial_disk_id));
-  std::unique_ptr<SegmentedLog> log(new SegmentedLog(process, options, identity));
+  ASSIGN_OR_RETURN(const DiskUsage usage, process.get_data_disk().get_usage());
+  LogOptions scaled_options = options;
+  scaled_options.segment_bytes = std::min(
+      options.segment_bytes,
+      std::max(std::bit_floor(usage.total_bytes / kSegmentDiskDivisor), kSmallSegmentBytes));
+  std::unique_ptr<SegmentedLog> log(new SegmentedLog(process, scaled_options, identity));
   RETURN_IF_ERROR(log->recover_content());
   return log;
 }

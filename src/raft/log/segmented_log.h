@@ -32,6 +32,7 @@ class SegmentedLog final : public SharedLog {
   // For another writer on the disk that got kNoSpace and will retry. Blocks.
   void release_reserved_space() { reserve_.release_space(); }
   [[nodiscard]] bool is_out_of_space() const { return reserve_.is_out_of_space(); }
+  [[nodiscard]] SpaceMeasurement get_space() const { return reserve_.get_measurement(); }
 
   // The number of entries written since the log was opened.
   [[nodiscard]] uint64_t get_entry_count() const { return entry_count_; }

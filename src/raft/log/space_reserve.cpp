@@ -34,9 +34,11 @@ Status SpaceReserve::update_reserve() {
   ASSIGN_OR_RETURN(size_, file_->get_size());
   ASSIGN_OR_RETURN(const DiskUsage usage, disk_.get_usage());
   full_size_ = compute_reserve_size(options_, usage);
-  const uint64_t missing_bytes = full_size_ - std::min(size_, full_size_);
+  const uint64_t missing_bytes = full_size_ - std::min(size_, full_size_.load());
   const uint64_t threshold =
       std::min(options_.low_space_bytes, usage.total_bytes / kLowSpaceDiskDivisor);
+  usable_bytes_ = usage.available_bytes + size_;
+  low_space_bytes_ = threshold;
   const uint64_t required_bytes =
       threshold + missing_bytes +
       (is_low_ && was_measured ? threshold / kRecoveryMarginDivisor : 0);

@@ -9,6 +9,15 @@
 
 namespace reelfs::raft {
 
+struct SpaceMeasurement {
+  // The disk's available bytes, and those in the reserve file.
+  uint64_t usable_bytes = UINT64_MAX;
+  // The size of a full reserve file.
+  uint64_t reserve_bytes = 0;
+  // LogOptions::low_space_bytes, or the part of a small disk.
+  uint64_t low_space_bytes = 0;
+};
+
 // Watches the disk's available space, and holds some in a file for when the disk is full.
 // Thread-safe. Only the const methods do not block.
 class SpaceReserve {
@@ -24,6 +33,9 @@ class SpaceReserve {
   [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
   // How much can be written until the disk is low on space.
   [[nodiscard]] uint64_t get_surplus_bytes() const { return surplus_bytes_; }
+  [[nodiscard]] SpaceMeasurement get_measurement() const {
+    return {usable_bytes_, full_size_, low_space_bytes_};
+  }
 
  private:
   void set_low_on_space(bool is_low);
@@ -33,9 +45,11 @@ class SpaceReserve {
   std::atomic<bool> is_low_ = true;
   std::atomic<bool> is_out_of_space_ = false;
   std::atomic<uint64_t> surplus_bytes_ = 0;
+  std::atomic<uint64_t> usable_bytes_ = UINT64_MAX;
+  std::atomic<uint64_t> full_size_ = 0;
+  std::atomic<uint64_t> low_space_bytes_ = 0;
   std::mutex mutex_;
   std::shared_ptr<File> file_;
-  uint64_t full_size_ = 0;
   uint64_t size_ = 0;
 };
 

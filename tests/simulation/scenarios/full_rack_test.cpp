@@ -1,6 +1,5 @@
 // Rebuilds and drains for which a rack or a machine lacks the space.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/handover_fixture.h"
 
@@ -94,15 +93,13 @@ TEST_F(FullRackTest, HungDiskBesideAFullDiskDoesNotStopWrites) {
   expect_majority_writes();
 }
 
-// The check is expected to fail, because the space of an absent disk does not count.
-TEST_F(FullRackTest, KnownIssueTwoFailedDisksBesideAFullDiskCauseNoSpaceError) {
+TEST_F(FullRackTest, TwoFailedDisksBesideAFullDiskCauseNoSpaceError) {
   start_with_files(make_disk_options(4, 1, 60min));
   fill_disk(0);
   get_disk(1).set_offline(true);
   get_host(2).set_disk_stalled(get_disk(2), true);
   simulator_.run_for(15s);
-  const Result<InodeId> result = run_client(publish_file("/empty", 0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ok(result)), "the cluster has 0 bytes available");
+  publish_files(kFileCount);
 }
 
 TEST_F(FullRackTest, WriteThatWaitsForAMajorityDoesNotFillTheLastDisk) {

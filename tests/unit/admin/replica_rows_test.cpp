@@ -2,6 +2,8 @@
 #include <gtest/gtest-spi.h>
 
 #include "admin/maintenance.h"
+#include "admin/row_scan.h"
+#include "metadata/content/content_rows.h"
 #include "metadata/messages.h"
 #include "metadata/session/reclamation_cycle_log.h"
 #include "unit/admin/fsck_fixture.h"
@@ -113,6 +115,43 @@ TEST_F(ReplicaRowsTest, KnownIssueCreateSucceedsAfterAShardHasUsedItsInodeNumber
 }
 
 // A leader that fails while it shortens the orphan pages leaves some inodes on two of them.
+TEST_F(ReplicaRowsTest, InlineDataThatAFullClusterOfRelease040HasKeptIsFreed) {
+  const auto list_values = [&](const metadata::Key& prefix) {
+    std::vector<Bytes> values;
+    const auto add_row = [&](const storage::Row& row) {
+      values.push_back(row.value);
+      return true;
+    };
+    EXPECT_TRUE(is_ok(simulator_.run_task(
+        visit_rows(cluster_->get_admin_connection(), kRootShard, prefix, 5s, add_row))));
+    return values;
+  };
+  const InodeId truncated = run_client(publish_file("/truncated", 1000)).value();
+  const InodeId removed = run_client(publish_file("/removed", 1000)).value();
+  simulator_.run_for(5s);
+  for (const InodeId inode : {truncated, removed}) {
+    const metadata::Key key = metadata::make_inode_key(inode);
+    auto row = storage::decode_row<metadata::InodeRow>(list_values(key).at(0));
+    row.is_partly_reclaimed = inode == removed;
+    row.has_truncated_inline_row = true;
+    row.size = row.allocated_bytes = row.inline_size = 300;
+    store_row_on_all_replicas(kRootShard, key, encode_value(row));
+    store_row_on_all_replicas(kRootShard,
+                              metadata::Key(metadata::Table::kTruncatedInlineRow, inode.value),
+                              encode_value(rpc::Empty()));
+  }
+  const NodeId leader = get_root_leader();
+  cluster_->get_host(leader).kill_process();
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "removed"}))));
+  simulator_.run_for(1min);
+  const std::vector<Bytes> contents = list_values(metadata::Key(metadata::Table::kInlineData));
+  ASSERT_EQ(contents.size(), 1);
+  EXPECT_EQ(contents[0].size(), 300);
+  published_files_.erase("/removed");
+  published_files_.at("/truncated").resize(300);
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+}
+
 TEST_F(ReplicaRowsTest, OpenFileOnTwoOrphanPagesIsNotReclaimed) {
   struct CycleRow {
     uint64_t page_count = 0;

@@ -2,7 +2,6 @@
 #include "controller/placement/group_planner.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/codec.h"
 #include "chunk/chunk_reference.h"
@@ -306,7 +305,7 @@ TEST_F(GroupPlannerTest, FullDiskKeepsItsMembersWhileCompactionCanFreeItsSpace) 
 }
 
 // The last check is expected to fail, because the source's space returns only with compaction.
-TEST_F(GroupPlannerTest, KnownIssueMoveOffAFullDiskLeavesSpaceForWrites) {
+TEST_F(GroupPlannerTest, MoveOffAFullDiskLeavesSpaceForWrites) {
   create_cluster(12, 3, 2);
   fill_groups(kDiskBytes / 200);
   const Observation observation = observe_cluster();
@@ -322,7 +321,7 @@ TEST_F(GroupPlannerTest, KnownIssueMoveOffAFullDiskLeavesSpaceForWrites) {
       .move_members_off_full_disks();
   destination_bytes -= (count_encoded_memberships().at(destination) - member_count) * member_bytes_;
   const ClusterCapacity capacity = compute_capacity(map_, observation.list_statuses());
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(capacity.available_bytes, 0), "available_bytes");
+  EXPECT_GT(capacity.available_bytes, 0);
 }
 
 TEST_F(GroupPlannerTest, RepairDoesNotFillASmallDiskWhileOthersHaveSpace) {

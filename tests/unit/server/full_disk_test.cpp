@@ -158,6 +158,11 @@ class FullClusterSnapshotTest : public FullDiskTest {
     EXPECT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
     simulator_.run_for(1min);
   }
+  void remove_margins_for(Duration duration) {
+    for (const uint32_t node : {0, 1, 2})
+      get_disk(node).set_capacity(get_disk(node).get_used_bytes() / 49 * 50);
+    simulator_.run_for(duration);
+  }
   Result<Attributes> punch_hole(uint64_t offset, uint64_t length) {
     return run_client(session_->call(AllocateRequest{.inode = inode_,
                                                      .offset = offset,
@@ -228,11 +233,11 @@ class FullClusterSnapshotTest : public FullDiskTest {
   InodeId inode_;
 };
 
-TEST_F(FullClusterSnapshotTest, RemovalCopiesNoContentAndFreesItWithTheSnapshot) {
+TEST_F(FullClusterSnapshotTest, RemovalKeepsOneCopyOfTheContentAndFreesItWithTheSnapshot) {
   ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
-  ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(get_connection(), "after"))));
   simulator_.run_for(1min);
-  EXPECT_EQ(count_rows(copied_contents_), 0);
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(get_connection(), "after"))));
+  EXPECT_EQ(count_rows(contents_) + count_rows(copied_contents_), 1);
   published_files_ = {{"/.snapshot/before/frame", published_files_.at("/frame")}};
   EXPECT_TRUE(is_ok(run_client(read_published_files())));
 
@@ -264,127 +269,66 @@ TEST_F(FullClusterSnapshotTest, RemovalKeepsOnlyTheSnapshotsCopyOfATail) {
   expect_intact_files();
 }
 
-TEST_F(FullClusterSnapshotTest, KnownIssueModeChangeCopiesNoTail) {
-  ASSERT_NO_FATAL_FAILURE(append_tail_and_create_snapshot());
-  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .mode = 0400}))));
-  const size_t copied_bytes =
-      count_value_bytes({metadata::Table::kHistory, metadata::Table::kInode});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(copied_bytes, kTailSize), "copied_bytes");
-}
-
-// The check is expected to fail. Only a compaction frees the old rows, and it also needs space.
-TEST_F(FullClusterSnapshotTest, KnownIssueModeChangesWithoutASnapshotRewriteNoTail) {
-  constexpr uint32_t kChangeCount = 100;
-  ASSERT_NO_FATAL_FAILURE(append_tail_and_create_snapshot());
-  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "after"))));
+TEST_F(FullClusterSnapshotTest, StatusAdvisesDeletingTheSnapshot) {
+  EXPECT_THAT(admin::format_status_text(collect_status()),
+              testing::HasSubstr("'reelfs snapshot delete --name before'"));
   delete_snapshot();
-  ASSERT_EQ(get_available_bytes(), 0);
-  const SimulatedDisk& disk = get_disk(collect_status().shards.front().leader.value().value);
-  const auto measure_bytes_per_change = [&] {
-    const uint64_t initial_bytes = disk.get_written_bytes();
-    for (uint32_t index = 0; index < kChangeCount; ++index)
-      run_client(session_->set_attributes({.inode = inode_, .mode = 0600 + index})).value();
-    return (disk.get_written_bytes() - initial_bytes) / kChangeCount;
-  };
-  const uint64_t bytes_with_tail = measure_bytes_per_change();
-  ASSERT_TRUE(
-      is_ok(run_client(session_->set_attributes({.inode = inode_, .size = kChunkedFileSize}))));
-  const uint64_t byte_limit = measure_bytes_per_change() + kTailSize / 2;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes_with_tail, byte_limit), "bytes_with_tail");
+  EXPECT_THAT(admin::format_status_text(collect_status()),
+              testing::AllOf(testing::HasSubstr("or delete files"),
+                             testing::Not(testing::HasSubstr("snapshot delete"))));
 }
 
-TEST_F(FullClusterSnapshotTest, TruncationFreesChunksAndCopiesNoContent) {
+TEST_F(FullClusterSnapshotTest, OnlyALastingLossOfTheMarginRefusesACopy) {
+  remove_margins_for(10s);
+  EXPECT_TRUE(is_ok(run_client(session_->set_attributes({.inode = kRootInode, .mode = 0700}))));
+  simulator_.run_for(25s);
+  const SetAttributesRequest change{.inode = inode_, .mode = 0400};
+  EXPECT_TRUE(has_error(run_client(session_->set_attributes(change)), ErrorCode::kNoSpace));
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+  for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
+  EXPECT_TRUE(is_ok(run_client(session_->set_attributes(change))));
+}
+
+TEST_F(FullClusterSnapshotTest, RemovalWithoutAMarginSucceedsRightAfterTheSnapshotsDeletion) {
+  remove_margins_for(35s);
+  const EntryName entry{kRootInode, "frame"};
+  EXPECT_TRUE(has_error(run_client(session_->remove_entry({}, entry)), ErrorCode::kNoSpace));
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
+  EXPECT_TRUE(is_ok(run_client(session_->remove_entry({}, entry))));
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_rows(contents_), 0);
+}
+
+TEST_F(FullClusterSnapshotTest, TruncationFreesChunksAtOnceAndContentWithTheSnapshot) {
   ASSERT_NO_FATAL_FAILURE(expect_truncation_frees_chunks());
-  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
-  simulator_.run_for(1min);
-  EXPECT_EQ(count_rows(copied_contents_), 0);
-  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
-  simulator_.run_for(1min);
   EXPECT_EQ(count_rows(contents_), 0);
-}
-
-TEST_F(FullClusterSnapshotTest, TruncatedContentIsFreedWithTheSnapshot) {
-  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 0}))));
-  simulator_.run_for(1min);
+  delete_snapshot();
   EXPECT_EQ(count_rows(copied_contents_), 0);
-  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(get_connection(), "before"))));
-  simulator_.run_for(1min);
-  EXPECT_EQ(count_rows(contents_), 0);
-  EXPECT_EQ(count_rows(metadata::Key(metadata::Table::kTruncatedInlineRow)), 0);
 }
 
-TEST_F(FullClusterSnapshotTest, TruncatedInlineRowIsRewrittenOnlyWithAvailableSpace) {
-  const metadata::Key truncated_rows(metadata::Table::kTruncatedInlineRow);
-  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 900}))));
-  published_files_.at("/frame").resize(900);
+TEST_F(FullClusterSnapshotTest, TruncationWithoutASnapshotFreesInlineData) {
   delete_snapshot();
-  ASSERT_EQ(get_available_bytes(), 0);
-  EXPECT_EQ(count_rows(truncated_rows), 1);
-  EXPECT_TRUE(is_ok(run_client(read_published_files())));
-
-  for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
-  simulator_.run_for(1min);
-  EXPECT_EQ(count_rows(truncated_rows), 0);
-  expect_intact_files();
-}
-
-// Concurrent rewrites would all pass the space check before any of them has used space.
-TEST_F(FullClusterSnapshotTest, TruncatedInlineRowsAreRewrittenSequentially) {
-  constexpr size_t kFileCount = 60;
-  for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
-  std::vector<InodeId> inodes(kFileCount);
-  for (size_t index = 0; index < kFileCount; ++index)
-    inodes[index] = run_client(publish_file(fmt::format("/frame-{}", index), 1000)).value();
-  leave_little_space({0, 1, 2});
-  simulator_.run_for(5s);
-  for (const InodeId inode : inodes)
-    ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode, .size = 900}))));
-  for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
-  const Duration deadline = simulator_.get_time() + 1min;
-  for (size_t row_count = kFileCount; row_count > 0; simulator_.run_for(2ms)) {
-    const size_t previous_count =
-        std::exchange(row_count, count_rows(metadata::Key(metadata::Table::kTruncatedInlineRow)));
-    ASSERT_LT(previous_count - row_count, kFileCount / 2);
-    ASSERT_LT(simulator_.get_time(), deadline);
-  }
-}
-
-TEST_F(FullClusterSnapshotTest, TruncationWithoutASnapshotRewritesNoInlineData) {
-  delete_snapshot();
-  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 900}))));
-  published_files_.at("/frame").resize(900);
-  simulator_.run_for(1min);
-  EXPECT_EQ(count_value_bytes(contents_), 1000);
-  EXPECT_TRUE(is_ok(run_client(read_published_files())));
-  for (const uint64_t size : {100, 0}) {
+  for (const uint64_t size : {900, 300, 100, 0}) {
     ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = size}))));
+    published_files_.at("/frame").resize(size);
     EXPECT_EQ(count_value_bytes(contents_), size);
+    EXPECT_TRUE(is_ok(run_client(read_published_files())));
   }
 }
 
-TEST_F(FullClusterSnapshotTest, HoleWithoutASnapshotFreesChunksAndRewritesNoInlineData) {
+TEST_F(FullClusterSnapshotTest, HoleWithoutASnapshotFreesChunksAndInlineData) {
   ASSERT_NO_FATAL_FAILURE(fill_cluster_with_file(/*block_count=*/1));
   delete_snapshot();
-  EXPECT_TRUE(has_error(punch_hole(100, 100), ErrorCode::kNoSpace));
+  ASSERT_TRUE(is_ok(punch_hole(100, 100)));
   ASSERT_TRUE(is_ok(punch_hole(900, 100 + kChunkedFileSize)));
   std::string& content = published_files_.at("/frame");
+  content.replace(100, 100, 100, '\0');
   content.resize(900);
   content.resize(1000 + kChunkedFileSize);
   simulator_.run_for(1min);
-  EXPECT_EQ(count_value_bytes(contents_), 1000);
+  EXPECT_EQ(count_value_bytes(contents_), 900);
   EXPECT_EQ(count_chunk_bytes(), 0);
   expect_intact_files();
-}
-
-TEST_F(FullClusterSnapshotTest, KnownIssueTruncationToNonzeroSizeFreesInlineData) {
-  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode_, .size = 300}))));
-  delete_snapshot();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_value_bytes(contents_), 300), "count_value_bytes");
-
-  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "frame"}))));
-  simulator_.run_for(1min);
-  EXPECT_EQ(count_rows(contents_), 0);
-  EXPECT_EQ(count_rows(metadata::Key(metadata::Table::kTruncatedInlineRow)), 0);
 }
 
 TEST_F(FullClusterSnapshotTest, WriteAfterATruncationShowsNoTruncatedBytes) {
@@ -429,7 +373,7 @@ TEST_F(FullDiskTest, HolesDoNotExceedTheExtentLimitOfABlock) {
   expect_intact_files();
 }
 
-TEST_F(FullDiskTest, RemovalOfAnExtendedAttributeRewritesNoLargeValue) {
+TEST_F(FullDiskTest, ExtendedAttributesCanBeRemovedFromAFullCluster) {
   using enum ExtendedAttributeMode;
   start_cluster(make_options(3));
   const InodeId inode = run_client(publish_file("/frame", 1)).value();
@@ -441,9 +385,9 @@ TEST_F(FullDiskTest, RemovalOfAnExtendedAttributeRewritesNoLargeValue) {
   ASSERT_TRUE(is_ok(change_attribute("user.large", kSet, 5000)));
   leave_little_space({0, 1, 2});
   simulator_.run_for(5s);
-  EXPECT_TRUE(has_error(change_attribute("user.small", kRemove), ErrorCode::kNoSpace));
-  EXPECT_TRUE(is_ok(change_attribute("user.large", kRemove)));
+  EXPECT_TRUE(has_error(change_attribute("user.new", kSet), ErrorCode::kNoSpace));
   EXPECT_TRUE(is_ok(change_attribute("user.small", kRemove)));
+  EXPECT_TRUE(is_ok(change_attribute("user.large", kRemove)));
 }
 
 TEST_F(FullDiskTest, OutdatedReportOfAFullClusterCausesNoError) {
@@ -481,7 +425,7 @@ TEST_P(FullDiskFailoverTest, FailureBeforeTheReportOfFreedSpaceCausesNoError) {
 
 INSTANTIATE_TEST_SUITE_P(EachNode, FullDiskFailoverTest, testing::Range(0U, 3U));
 
-TEST_F(FullDiskTest, KnownIssueTwoSilentNodesBesideAFullOneCauseNoError) {
+TEST_F(FullDiskTest, TwoSilentNodesBesideAFullOneCauseNoError) {
   start_cluster(make_options(5));
   const uint32_t leader = collect_status().shards.back().leader.value().value;
   leave_little_space({(leader + 1) % 5});
@@ -489,11 +433,21 @@ TEST_F(FullDiskTest, KnownIssueTwoSilentNodesBesideAFullOneCauseNoError) {
   for (const uint32_t node : {leader, (leader + 2) % 5})
     cluster_->get_host(NodeId(node)).kill_process();
   simulator_.run_for(10s);
-  const bool has_no_space = has_error(run_client(publish_file("/frame", 1)), ErrorCode::kNoSpace);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_no_space), "has_no_space");
+  EXPECT_TRUE(is_ok(run_client(publish_file("/frame", 1))));
 }
 
-TEST_F(FullDiskTest, KnownIssueFiveCopiesFitIfOneNodeOfTheSecondRackHasSpace) {
+TEST_F(FullDiskTest, SilentNodeThatWasFullDoesNotDelayTheError) {
+  start_cluster(make_options(5));
+  const uint32_t leader = collect_status().shards.back().leader.value().value;
+  leave_little_space({(leader + 1) % 5, (leader + 2) % 5, (leader + 3) % 5});
+  simulator_.run_for(5s);
+  cluster_->get_host(NodeId((leader + 1) % 5)).kill_process();
+  simulator_.run_for(10s);
+  EXPECT_TRUE(has_error(run_client(publish_file("/frame", 1)), ErrorCode::kNoSpace));
+}
+
+// With four copies in one rack, its loss would leave a single one.
+TEST_F(FullDiskTest, FiveCopiesNeedTwoNodesWithSpaceInEachOfTwoRacks) {
   simulation::ClusterOptions options = make_options(7);
   options.specification.replica_count = 5;
   options.rack_count = 2;
@@ -504,9 +458,14 @@ TEST_F(FullDiskTest, KnownIssueFiveCopiesFitIfOneNodeOfTheSecondRackHasSpace) {
   ASSERT_TRUE(is_ok(run_client(publish_file("/first", kChunkedFileSize))));
   leave_little_space({5});
   simulator_.run_for(5s);
-  const bool has_no_space =
-      has_error(run_client(publish_file("/second", kChunkedFileSize)), ErrorCode::kNoSpace);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_no_space), "has_no_space");
+  EXPECT_TRUE(
+      has_error(run_client(publish_file("/second", kChunkedFileSize)), ErrorCode::kNoSpace));
+  const admin::ClusterStatus status = collect_status();
+  ASSERT_EQ(status.capacity.limiting_domains.size(), 1);
+  EXPECT_THAT(status.map->nodes[5].failure_domain,
+              testing::StartsWith(status.capacity.limiting_domains[0]));
+  get_disk(5).set_capacity(kLargeCapacity);
+  EXPECT_TRUE(is_ok(run_client(publish_file("/third", kChunkedFileSize))));
 }
 
 TEST_F(FullDiskTest, KnownIssueTwoNodesMayFailAfterAFullVoterWasDropped) {

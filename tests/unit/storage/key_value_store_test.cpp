@@ -355,6 +355,27 @@ TEST(RocksDbStoreTest, RetriedFlushSucceedsAfterADiskHasInodesAgain) {
   EXPECT_TRUE(wait_until([&] { return store->flush_to_disk().has_value(); }));
 }
 
+TEST(RocksDbStoreTest, ReplacedRowsAreFreedOnANearlyFullDisk) {
+  constexpr size_t kRowCount = 1600;
+  constexpr size_t kRowBytes = size_t{64} << 10;
+  const TemporaryDirectory directory;
+  const std::filesystem::path& path = directory.get_path();
+  ASSERT_EQ(mount("tmpfs", path.c_str(), "tmpfs", 0, "size=128M"), 0) << "the test needs root";
+  const absl::Cleanup unmount = [&] { umount2(path.c_str(), MNT_DETACH); };
+  const auto store = open_rocksdb_store(path / "store").value();
+  const auto write_rows = [&](size_t row_count, size_t row_bytes) {
+    const auto batch = store->create_batch();
+    for (size_t index = 0; index < row_count; ++index)
+      batch->put_value(fmt::format("{:08}", index), std::string(row_bytes, 'x'));
+    return batch->commit_writes().and_then([&] { return store->flush_to_disk(); });
+  };
+  ASSERT_TRUE(is_ok(write_rows(kRowCount, kRowBytes)));
+  const uint64_t expected_bytes =
+      std::filesystem::space(path).available + kRowCount * kRowBytes / 5;
+  ASSERT_TRUE(is_ok(write_rows(kRowCount / 4, 1)));
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::space(path).available > expected_bytes; }));
+}
+
 TEST(RocksDbStoreTest, ErasedRowsAreFreedIfTheOthersExceedTheAvailableSpace) {
   constexpr size_t kRowCount = 50'000;
   constexpr size_t kRowBytes = 2048;

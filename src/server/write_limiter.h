@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <span>
+
+#include "base/time.h"
+#include "controller/health/node_status.h"
+#include "raft/log/space_reserve.h"
+#include "topology/write_limit.h"
+
+namespace reelfs::server {
+
+// Derives a node's WriteLimit from the space of its metadata disk and from the controller's limit.
+// The rate is proportional to the remaining space, so writes slow down to the speed of compaction
+// and reclamation before they take the space that those need.
+class WriteLimiter {
+ public:
+  explicit WriteLimiter(TimePoint now) : above_margin_time_(now) {}
+
+  // The node's shards share the rate.
+  void record_replicas(std::span<const controller::ReplicaStatus> replicas, TimePoint now);
+  void record_space(const raft::SpaceMeasurement& space, TimePoint now);
+  // It protects the followers on other nodes, and expires if the controller does not renew it.
+  void record_cluster_limit(const WriteLimit& limit, TimePoint now);
+
+  // The limit that this node's disk needs.
+  [[nodiscard]] const WriteLimit& get_own_limit() const { return own_limit_; }
+  // The limit for the shards that this node leads.
+  [[nodiscard]] WriteLimit get_effective_limit(TimePoint now) const;
+
+ private:
+  struct ReplicaActivity {
+    LogIndex last_index;
+    TimePoint change_time;
+  };
+
+  std::map<ShardId, ReplicaActivity> replicas_;
+  WriteLimit own_limit_;
+  // When the disk last had its margin.
+  TimePoint above_margin_time_;
+  WriteLimit cluster_limit_;
+  TimePoint cluster_limit_expiry_time_;
+};
+
+}  // namespace reelfs::server

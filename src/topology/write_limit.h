@@ -1,0 +1,40 @@
+// How far the free space of metadata disks restricts the changes of shards.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace reelfs {
+
+// A shard counts as active for this long after a change. Every node has a limit that counts it
+// within the same time.
+inline constexpr Duration kShardActivityWindow = 4s;
+
+struct WriteLimit {
+  static constexpr uint64_t kUnlimitedRate = UINT64_MAX;
+
+  // The size of the log entries that one shard may propose.
+  uint64_t shard_bytes_per_second = kUnlimitedRate;
+  // Includes the shares of idle shards. For a shard that has been changing for
+  // kShardActivityWindow.
+  uint64_t active_shard_bytes_per_second = kUnlimitedRate;
+  // A disk has less than the margin that compactions and deletions need.
+  bool is_below_margin = false;
+  // That has lasted for a time in which compaction and reclamation could have ended it.
+  bool is_margin_exhausted = false;
+
+  [[nodiscard]] bool is_unlimited() const { return shard_bytes_per_second == kUnlimitedRate; }
+  void restrict_to(const WriteLimit& other) {
+    shard_bytes_per_second = std::min(shard_bytes_per_second, other.shard_bytes_per_second);
+    active_shard_bytes_per_second =
+        std::min(active_shard_bytes_per_second, other.active_shard_bytes_per_second);
+    is_below_margin |= other.is_below_margin;
+    is_margin_exhausted |= other.is_margin_exhausted;
+  }
+
+  friend bool operator==(const WriteLimit&, const WriteLimit&) = default;
+};
+
+}  // namespace reelfs
