@@ -110,10 +110,12 @@ class Diagnosis {
     if (is_disk_faulty(answer->get_disk_condition())) diagnose_faulty_disk(*answer);
     if (controller::is_nearly_full(*answer)) {
       const bool is_full = controller::get_writable_bytes(*answer) == 0;
-      get_problem(is_full ? Health::kDegraded : Health::kHealthy,
-                  fmt::format("the disk of {} is {}", describe_node(node.id),
-                              is_full ? "full" : "nearly full"),
-                  describe_space_remedy("remove other programs' files from the disk, add nodes with 'reelfs node add'"));
+      get_problem(
+          is_full ? Health::kDegraded : Health::kHealthy,
+          fmt::format("the disk of {} is {}", describe_node(node.id),
+                      is_full ? "full" : "nearly full"),
+          describe_space_remedy(
+              "remove other programs' files from the disk, add nodes with 'reelfs node add'"));
     }
     if (const std::chrono::duration<double> error = answer->clock_error; error != 0s) {
       get_problem(Health::kHealthy,
@@ -157,7 +159,8 @@ class Diagnosis {
     const std::vector<SnapshotInfo>& snapshots = map_.snapshot_catalog.snapshots;
     if (snapshots.empty()) return fmt::format("{}, or delete files", alternatives);
     return fmt::format(
-        "{}, or delete snapshots and then files; a deleted file frees no space while a snapshot has "
+        "{}, or delete snapshots and then files; a deleted file frees no space while a snapshot "
+        "has "
         "it, so begin with the oldest: 'reelfs snapshot delete --name {}'",
         alternatives, snapshots.front().name);
   }
@@ -167,8 +170,10 @@ class Diagnosis {
     answers.reserve(status_.nodes.size());
     for (const auto& node : status_.nodes) answers.push_back(node ? &*node : nullptr);
     if (controller::can_finish_evacuation(map_, {map_, answers})) return;
-    get_problem(Health::kDegraded, "the remaining disks lack the space for a rebuild or a drain",
-                describe_space_remedy("add disks, cancel the drain with 'reelfs disk resume' or 'reelfs node resume'"));
+    get_problem(
+        Health::kDegraded, "the remaining disks lack the space for a rebuild or a drain",
+        describe_space_remedy(
+            "add disks, cancel the drain with 'reelfs disk resume' or 'reelfs node resume'"));
   }
 
   // A disk is slow only in comparison with the others, so none is if most have a high latency.

@@ -15,3 +15,5 @@ a lead of the same report: a snapshot no longer holds the space of a file that w
 **Limit.** An unlink still copies the entry and the inode's row, and is not refused. Those are a few hundred bytes, or up to 16 KiB for a file with a tail, from a margin of 4 GiB per node.
 
 **Test.** Both cases of `FullClusterSnapshotTest` failed without the fix. The report's script passes.
+
+**Replaced** by [the admission point](../../design/space-admission.md), which paces these writes instead of avoiding them.

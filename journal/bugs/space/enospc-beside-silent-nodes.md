@@ -1,4 +1,4 @@
-# `ENOSPC` beside two silent nodes and a full one (open)
+# `ENOSPC` beside two silent nodes and a full one
 
 **Found by** the simulation, with seed 7200696.
 
@@ -12,3 +12,5 @@
 A safe fix stores each node's space in the controller's shard.
 
 **Test.** `FullDiskTest.KnownIssueTwoSilentNodesBesideAFullOneCauseNoError`.
+
+**Fixed** by [the admission point](../../design/space-admission.md), which counts the space that is about to return. The test is now a regression test.

@@ -1,4 +1,4 @@
-# `ENOSPC` beside two failed data disks and a full one (open)
+# `ENOSPC` beside two failed data disks and a full one
 
 - **Found by:** seed 9301766 of the simulation with `--workload lock`, at 964db60.
 - **Symptom:** three writes of one byte got `ENOSPC`. Each of four active nodes had one data disk: one was lost, one hung, and one was full. They should have succeeded or waited.
@@ -8,3 +8,5 @@
 - **Test:** `FullRackTest.KnownIssueTwoFailedDisksBesideAFullDiskCauseNoSpaceError`.
 
 **Failed attempt.** 016d1c3 counted the space of groups without a working majority. The admitted writes then [filled the last disk](waiting-write-fills-last-disk.md), so it was undone.
+
+**Fixed** by [the admission point](../../design/space-admission.md), which counts the space that is about to return. The test is now a regression test.

@@ -1,4 +1,4 @@
-# `ENOSPC` with five copies in two racks (open)
+# `ENOSPC` with five copies in two racks
 
 **Found by** the simulation, with seed 9503188 at 110e0ef.
 
@@ -13,3 +13,6 @@ and it is not known whether the chunk groups would use the added space.
 **Test.** `FullDiskTest.KnownIssueFiveCopiesFitIfOneNodeOfTheSecondRackHasSpace`, whose failure domains are two machines. There is no `ENOSPC` with one full node in each rack, or with three replicas.
 
 **Failed attempt.** 016d1c3 raised the limit only once an even spread no longer fitted. Voters could then [use up their reserves](shared-machine-voters-exhaust-reserve.md), so it was undone.
+
+**Decision.** The error stays, as a documented placement rule: with four copies in one rack, its loss would leave one. Groups and voters already keep the even spread when a disk fills.
+The simulation expected otherwise, and now applies that rule. `FullDiskTest.FiveCopiesNeedTwoNodesWithSpaceInEachOfTwoRacks` checks the error, and that `status` names the rack.

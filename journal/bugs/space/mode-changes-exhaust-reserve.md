@@ -1,4 +1,4 @@
-# Mode changes hang a full cluster without snapshots (open)
+# Mode changes hang a full cluster without snapshots
 
 **Found by** the independent retest of [the limit on table files](compaction-exceeds-reserve.md), which is thus a partial fix.
 
@@ -25,3 +25,5 @@ It is not in `cases.txt`, because a run that hangs takes about 3 minutes, and 24
 
 **Trace.** Three later runs sampled the file sizes every second, and none hung. In the one that was read, table files did not accumulate, but compactions took up to about 30 MiB for a second, of 40 MiB available.
 The reserve of 32 MiB had been mostly or wholly released, and a node refills it only when it is no longer low on space. The log's segments held another 80 MiB.
+
+**Fixed** by [the admission point](../../design/space-admission.md). `SmallMetadataDiskTest` replaces the tests above.

@@ -1,4 +1,4 @@
-# A move off a full disk can fill the last disk with space (open)
+# A move off a full disk can fill the last disk with space
 
 - **Found by:** `FullRackTest.ClientWritesThroughoutARebuildThatDoesNotFitItsRack` under other schedules. At bc4610e, `--gtest_random_seed` 3, 12, 15 and 27 of 0 to 30 get `ENOSPC`.
 - **Cause:** all four were traced, with each disk's space and each move. The rebuild leaves a margin of 5 or 10%, and the client's writes use that up on one disk. Its members then move to a
@@ -7,3 +7,5 @@
 - **Failed attempts:** a margin for the destination of such a move. With 4 MiB, 3 of 31 schedules failed. With the member's size, at most 5% of the disk, 3 failed, and with at most 10%, 2.
   None was kept: a margin also leaves space unused in a full cluster.
 - **Test:** `GroupPlannerTest.KnownIssueMoveOffAFullDiskLeavesSpaceForWrites`.
+
+**Fixed** by [the admission point](../../design/space-admission.md), which counts the space that is about to return. The test is now a regression test.

@@ -15,3 +15,5 @@ Before feature version 3, an inode is therefore reclaimed whole, with the copy, 
 A first version accepted any modified file; an independent retest used up every reserve with it. Its script now passes.
 
 **Open.** Files that grew less or were overwritten in place still wait for the upgrade or for space (`FullClusterUpgradeTest.KnownIssueRemoval*`).
+
+**Replaced** by [the admission point](../../design/space-admission.md), which paces these writes instead of avoiding them.

@@ -24,3 +24,5 @@ hides the bytes, which are [trimmed later](trim-exhausts-reserve.md). Other hole
 
 **Recovery.** Five hung clusters resumed without a restart when each disk grew by 200 MiB, and `fsck` was clean. With 16 and 64 MiB, none accepted writes in all directories within 45 s.
 The runbook's 4 GiB is the margin of a large disk, and was not measured.
+
+**Replaced** by [the admission point](../../design/space-admission.md), which paces these writes instead of avoiding them.

@@ -1,4 +1,4 @@
-# Copies of inodes for a snapshot exhaust the reserve (open)
+# Copies of inodes for a snapshot exhaust the reserve
 
 **Found by** a search for [other ways to exhaust the reserve](shrinking-exhausts-reserve.md).
 
@@ -13,3 +13,5 @@ the next reclamation and compaction (`FullClusterSnapshotTest.RemovalKeepsOnlyTh
 **Not tried.** Refusing such changes below some level, as ZFS does, contradicts the promise that removals work in a full cluster. A separate row for the tail is a new format.
 
 **Test.** `FullClusterSnapshotTest.KnownIssueModeChangeCopiesNoTail` shows the copy.
+
+**Fixed** by [the admission point](../../design/space-admission.md). `SmallMetadataDiskTest` replaces the tests above.

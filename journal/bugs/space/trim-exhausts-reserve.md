@@ -17,3 +17,5 @@ They replace `tests/known_bugs/storage/trim_exhausts_reserve.py`, which bc4610e 
 
 **A content mismatch** appeared in one earlier run of the script with `ACTION=grow`. It did not recur in four such runs with the space check, of which one compared every file
 and its snapshot; a run of bc4610e hung before its comparison. The script reports a mismatch also if a truncation has failed or timed out. That this happened is not established.
+
+**Replaced** by [the admission point](../../design/space-admission.md), which paces these writes instead of avoiding them.

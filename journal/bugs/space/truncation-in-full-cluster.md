@@ -10,3 +10,5 @@
 - **Second fix:** an independent retest showed that the hidden bytes kept a cluster full. Table 46 now queues such rows, and the leader trims them once that needs no copy or has space
   (`FullClusterSnapshotTest.TruncatedContentIsFreedWithTheSnapshot`). The retest's script passes.
 - **Open:** before feature version 3, a truncation that would free little is still refused (`FullClusterUpgradeTest.KnownIssue*`).
+
+**Replaced** by [the admission point](../../design/space-admission.md), which paces these writes instead of avoiding them.

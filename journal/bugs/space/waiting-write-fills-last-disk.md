@@ -1,4 +1,4 @@
-# The retries of a waiting write fill the last working disk (open)
+# The retries of a waiting write fill the last working disk
 
 **Found by** the independent test of the attempt to fix [ENOSPC beside two failed disks](enospc-beside-two-failed-disks.md). With three nodes, 1634120 has it too.
 
@@ -9,3 +9,8 @@
 **Fix.** None was tried.
 
 **Test.** `tests/known_bugs/recovery/waiting_write_fills_last_disk.py` is an expected failure.
+
+**Fixed.** If a majority needs members whose last write failed, the writer sends to those first, and to the others only once enough have stored the chunk.
+Refusing the group by the controller's disk conditions was rejected, because an outdated condition would block writes. Reusing the chunk id became unnecessary.
+The script then stored 6 MiB on the third disk, and a write succeeded 5 s after the others had returned. Its `umount` subprocess hung beside the waiting writes, so that run used the system call.
+`FullRackTest.WriteThatWaitsForAMajorityDoesNotFillTheLastDisk` replaces it, and failed without the fix.

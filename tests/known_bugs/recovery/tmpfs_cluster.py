@@ -95,7 +95,3 @@ FILE_NUMBERS = itertools.count()
 
 def start_writes(directories, size):
     return start_calls(lambda path: write_file(path, size), [f"{path}/file-{next(FILE_NUMBERS)}" for path in directories])
-
-
-def fill_file_system(path, remaining_mib):
-    run_command("fallocate", "-l", str(shutil.disk_usage(path).free - (remaining_mib << 20)), f"{path}/filler")
