@@ -90,11 +90,11 @@ class LeaderContext {
   TaskScope& tasks_;
   uint64_t last_issued_counter_ = 0;
   LockTable locks_;
-  SpaceAdmission space_{*this, router_};
   session::ExpiredSessions expired_sessions_;
   snapshot::SnapshotState snapshot_state_;
   uint64_t snapshot_state_version_ = 0;
   snapshot::History history_{snapshot_state_};
+  SpaceAdmission space_{router_, *leadership_, snapshot_state_};
   bool are_changes_suspended_ = false;
   WaitList resumption_waiters_;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "metadata/leader_context.h"
 #include "runtime/test_hooks.h"
 #include "topology/space_query.h"
 
@@ -47,7 +46,7 @@ Status SpaceAdmission::admit_change(SpaceUse use, InodeId inode, uint64_t byte_c
   }
   // The requests that have waited together run together.
   if (use != SpaceUse::kRelease &&
-      compute_credit_delay(leader_.get_leadership().get_proposed_bytes()) > kCreditBurst)
+      compute_credit_delay(leadership_.get_proposed_bytes()) > kCreditBurst)
     return make_rate_error(limit);
   return {};
 }
@@ -79,9 +78,8 @@ Status SpaceAdmission::check_available_bytes(uint64_t byte_count) const {
     return make_error(is_summary_overdue ? ErrorCode::kUnavailable : ErrorCode::kNoSpace,
                       "the cluster has {} bytes available", *available_bytes);
   }
-  if (!leader_.get_leadership().is_low_on_space()) return {};
-  const bool can_move =
-      leader_.get_leadership().has_healthy_successor() || router_.can_bypass_full_disks();
+  if (!leadership_.is_low_on_space()) return {};
+  const bool can_move = leadership_.has_healthy_successor() || router_.can_bypass_full_disks();
   return make_error(can_move ? ErrorCode::kUnavailable : ErrorCode::kNoSpace,
                     "the disk of node {} is full", router_.get_own_node());
 }
@@ -94,7 +92,7 @@ bool SpaceAdmission::has_shortage() const {
 Task<> SpaceAdmission::confirm_shortage() {
   const TimePoint confirmation_time = get_loop().get_time() + kMaximumMeasurementAge;
   if (router_.get_available_bytes() == 0) {
-    const Result<bool> is_full = co_await leader_.get_router().call_leader(
+    const Result<bool> is_full = co_await router_.call_leader(
         kControllerShard, ConfirmFullClusterRequest(), kFullClusterQueryTimeout);
     if (is_full.value_or(false)) co_return;
   }
@@ -110,7 +108,7 @@ Task<> SpaceAdmission::confirm_shortage() {
 
 // A shard drops a deleted snapshot up to a second after the catalog does.
 bool SpaceAdmission::may_snapshot_have(InodeId inode) const {
-  for (const auto& snapshot : std::views::reverse(leader_.get_snapshot_state().snapshots)) {
+  for (const auto& snapshot : std::views::reverse(snapshot_state_.snapshots)) {
     if (!router_.get_map().snapshot_catalog.has_epoch_ended(snapshot.epoch))
       return !snapshot.precedes_inode(inode);
   }
@@ -120,7 +118,7 @@ bool SpaceAdmission::may_snapshot_have(InodeId inode) const {
 uint64_t SpaceAdmission::update_rate() {
   const TimePoint now = get_loop().get_time();
   if (change_time_ < now - kShardActivityWindow / 2) activity_start_time_ = now;
-  const uint64_t proposed_bytes = leader_.get_leadership().get_proposed_bytes();
+  const uint64_t proposed_bytes = leadership_.get_proposed_bytes();
   if (std::exchange(observed_bytes_, proposed_bytes) != proposed_bytes) change_time_ = now;
   const WriteLimit& limit = router_.get_write_limit();
   return now - activity_start_time_ >= kShardActivityWindow ? limit.active_shard_bytes_per_second
@@ -130,7 +128,7 @@ uint64_t SpaceAdmission::update_rate() {
 Duration SpaceAdmission::compute_credit_delay(uint64_t proposed_bytes) {
   if (router_.get_write_limit().is_unlimited()) return {};
   const auto rate = static_cast<double>(update_rate());
-  const double maximum_bytes = static_cast<double>(leader_.get_leadership().get_proposed_bytes()) +
+  const double maximum_bytes = static_cast<double>(leadership_.get_proposed_bytes()) +
                                rate * FractionalSeconds(kCreditBurst).count();
   const TimePoint now = get_loop().get_time();
   // The steps from before the limit are not charged.
@@ -146,8 +144,8 @@ Duration SpaceAdmission::compute_credit_delay(uint64_t proposed_bytes) {
 
 // Later steps do not prolong the wait, so a flood of requests cannot starve the reclamation.
 Task<bool> SpaceAdmission::wait_for_credit_until(TimePoint deadline) {
-  const uint64_t proposed_bytes = leader_.get_leadership().get_proposed_bytes();
-  while (leader_.get_leadership().is_active()) {
+  const uint64_t proposed_bytes = leadership_.get_proposed_bytes();
+  while (leadership_.is_active()) {
     const Duration delay = compute_credit_delay(proposed_bytes);
     if (delay <= Duration()) break;
     if (get_loop().get_time() >= deadline) co_return false;

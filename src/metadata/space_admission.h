@@ -4,12 +4,12 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "metadata/snapshot/history.h"
 #include "runtime/task.h"
+#include "storage/leadership.h"
 #include "topology/shard_router.h"
 
 namespace reelfs::metadata {
-
-class LeaderContext;
 
 // What a change does to the stored size, once compaction has freed the rows that it replaces.
 enum class SpaceUse : uint8_t {
@@ -27,8 +27,9 @@ enum class SpaceUse : uint8_t {
 // size of its log entry, against the rate of the node's WriteLimit.
 class SpaceAdmission {
  public:
-  SpaceAdmission(const LeaderContext& leader, const ShardRouter& router)
-      : leader_(leader), router_(router) {}
+  SpaceAdmission(ShardRouter& router, const storage::Leadership& leadership,
+                 const snapshot::SnapshotState& snapshot_state)
+      : router_(router), leadership_(leadership), snapshot_state_(snapshot_state) {}
 
   // Decides on a change of `inode`, or of an entry for it. `byte_count` is the size of kNewData.
   // Fails with kNoSpace only if the cluster is full, and with kUnavailable if space is about to
@@ -55,8 +56,9 @@ class SpaceAdmission {
   // Like wait_for_credit. Returns false at `deadline`.
   Task<bool> wait_for_credit_until(TimePoint deadline);
 
-  const LeaderContext& leader_;
-  const ShardRouter& router_;
+  ShardRouter& router_;
+  const storage::Leadership& leadership_;
+  const snapshot::SnapshotState& snapshot_state_;
   // The value of Leadership::get_proposed_bytes that the rate covered at credit_time_.
   double credited_bytes_ = 0;
   TimePoint credit_time_ = TimePoint::min();
