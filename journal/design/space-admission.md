@@ -10,7 +10,7 @@ hidden inline data, partly reclaimed orphans, and an exemption for rewrites of 2
 
 A change needs temporary space, lasting space, or both. The first needs a rate, and only the second an error.
 
-- `Leadership::finish_step` adds each entry's size to a counter. Beyond that, a cluster with 4 GiB available on every metadata disk pays two comparisons per change.
+- `Leadership::finish_step` adds each entry's size to a counter. Beyond that, a cluster with 4 GiB available on every metadata disk pays a few comparisons per change: 59 of 325,000 `perf` samples in `bench hot-publish`, with the development build.
 - A node's rate is its space above a margin, divided by 8 s. Writes thus slow down to the speed of compaction. The controller sends the minimum to every node.
 - Requests that change files, and background tasks, wait for the rate before they take locks. `SpaceAdmission::admit_change` has the inode and the kind of change, as quotas will need.
 - Reclaiming a snapshot's file moves its rows to the history, so it needs only temporary space. It is paced, and no longer postponed.
@@ -25,6 +25,7 @@ A change needs temporary space, lasting space, or both. The first needs a rate, 
 | Store each disk's space in the controller's shard | Not needed. The limit protects full voters, so a new controller may assume that an unknown disk has space. |
 | Two margins, below which growth waits for 30 s before its error | Built first. 2 of 60 seeds with filled disks had a rename that waited over 10 s. Growth now continues for those 30 s at the lowest rate: 0 of 100 seeds. |
 | Equal rates for all shards | Built first. `FullDiskTest.RemovingSmallFilesFreesAFullCluster`, which fills one directory, did not end in 280 s. A shard that has been active for 4 s now also gets the shares of idle ones. |
+| No limit for a full voter while the cluster has space | Built first. Beside four real disks of 800 MiB, one of 300 MiB reached 0 bytes before its voters were dropped, and stayed there after all files were removed. With a fixed rate it kept 7 MiB, and recovered. |
 
 ## RocksDB
 
@@ -53,9 +54,9 @@ The simulated store needed a whole second copy to compact, so it now models a co
 
 - Changes in a full cluster are slow on small disks: on those of 300 MiB, 300 to 500 `chmod` per second, and about 110 removals per second under a snapshot. The longest call took 6.3 s. Disks of real size were not measured.
 - A file that is removed just before a snapshot is kept by it in a full cluster too, as in any other. Postponed reclamation had avoided that.
-- A full voter sets no limit while other nodes can take its replicas. Its reserve covers the time until it is moved or dropped.
+- While other nodes can take its replicas, a full voter limits the cluster only to 1/128 of its disk per second.
 - During an upgrade no node reports a limit. A full cluster then allows each shard 64 KiB per second.
 
 ## Tests
 
-`SmallMetadataDiskTest` and its random workloads check that no simulated disk reaches 0 bytes, that no call hangs, and that deletions end the errors. All seven cases failed before.
+`SmallMetadataDiskTest` and its random workloads check that no simulated disk reaches 0 bytes, that no call hangs, and that deletions end the errors. All eight cases failed before their fixes.

@@ -212,6 +212,17 @@ uint64_t find_bytes_of_degraded_group(const ClusterMap& map, const TargetTable& 
   return largest_bytes;
 }
 
+// Returns the limit at which the reserve of a full node lasts until its voters are moved or
+// dropped. It restricts only a small disk.
+WriteLimit compute_evacuation_limit(const NodeStatus& status) {
+  constexpr uint64_t kDiskFillSeconds = 128;
+  constexpr uint64_t kMinimumBytesPerSecond = uint64_t{512} << 10;
+  const uint64_t rate =
+      std::max(status.disk_usage.total_bytes / kDiskFillSeconds, kMinimumBytesPerSecond) /
+      status.replicas.size();
+  return {.shard_bytes_per_second = rate, .active_shard_bytes_per_second = rate};
+}
+
 uint64_t compute_uniform_capacity(ClusterMap map) {
   const NodeStatus status{.disk_usage = {.total_bytes = uint64_t{1} << 30}};
   for (NodeInfo& node : map.nodes) node.data_disks.clear();
@@ -271,8 +282,10 @@ WriteLimit compute_write_limit(const ClusterMap& map, std::span<const NodeStatus
       has_space_for_copies(map, {map, statuses}, StorageClass::kFlashReplicated);
   WriteLimit limit;
   for (const NodeStatus* status : statuses) {
-    if (status != nullptr && (!can_move_replicas || get_writable_bytes(*status) > 0))
-      limit.restrict_to(status->write_limit);
+    if (status == nullptr || status->replicas.empty()) continue;
+    limit.restrict_to(can_move_replicas && get_writable_bytes(*status) == 0
+                          ? compute_evacuation_limit(*status)
+                          : status->write_limit);
   }
   return limit;
 }

@@ -31,8 +31,8 @@ inline constexpr uint64_t kNearlyFullDivisor = 20;
                                                std::span<const NodeStatus* const> statuses);
 [[nodiscard]] ClusterCapacity compute_capacity(const ClusterMap& map, const TargetTable& targets);
 
-// Returns the strictest limit in `statuses`, which has nullptr for a silent node. A full node
-// counts only if the others lack the space to take over its replicas.
+// Returns the strictest limit in `statuses`, which has nullptr for a silent node. A full node sets
+// only a fixed rate while the others have the space to take over its replicas.
 [[nodiscard]] WriteLimit compute_write_limit(const ClusterMap& map,
                                              std::span<const NodeStatus* const> statuses);
 

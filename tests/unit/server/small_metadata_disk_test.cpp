@@ -202,6 +202,15 @@ TEST_F(SmallMetadataDiskTest, LeadersWithLargeDisksDoNotFillAFollower) {
   expect_recovery_by_deletion();
 }
 
+TEST_F(SmallMetadataDiskTest, FullVoterKeepsItsReserveWhileTheClusterHasSpace) {
+  start_with_small_disks(5, 1);
+  for (NodeId node(1); node.value < 5; node = node.get_next())
+    cluster_->get_host(node).get_data_disk().set_capacity(6 * kDiskBytes);
+  simulator_.run_for(5s);
+  fill_cluster(60 << 10);
+  expect_recovery_by_deletion();
+}
+
 // The parameter is the seed.
 class RandomSmallMetadataDiskTest : public testing::WithParamInterface<uint64_t>,
                                     public SmallMetadataDiskTest {
