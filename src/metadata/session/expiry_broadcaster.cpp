@@ -3,6 +3,13 @@
 #include "metadata/leader_context.h"
 
 namespace reelfs::metadata::session {
+namespace {
+
+bool may_serve_requests(const ClusterMap& map, ShardId shard) {
+  return !map.shards[shard.value].is_abandoned && std::ranges::count(map.lost_shards, shard) == 0;
+}
+
+}  // namespace
 
 Task<> ExpiryBroadcaster::run_broadcasts() {
   // A random start spreads the home shards' calls, and lets short terms reach every shard in time.
@@ -32,6 +39,32 @@ Task<> ExpiryBroadcaster::run_broadcasts() {
   }
 }
 
+Task<Result<IntervalSet>> ExpiryBroadcaster::confirm_fences(IntervalSet sessions) {
+  if (select_fenced_sessions(sessions, recipients_.size()).empty()) co_return IntervalSet();
+  // This node's map can lack a shard that already has files.
+  CO_ASSIGN_OR_RETURN(const uint32_t shard_count, co_await leader_.get_router().call_leader(
+                                                      kControllerShard, GetShardCountRequest()));
+  co_return select_fenced_sessions(sessions, shard_count);
+}
+
+IntervalSet ExpiryBroadcaster::select_fenced_sessions(const IntervalSet& sessions,
+                                                      size_t shard_count) const {
+  const ClusterMap& map = leader_.get_router().get_map();
+  if (shard_count > std::min(recipients_.size(), map.shards.size())) return {};
+  // Each version includes the sessions of the earlier ones.
+  const Recipient* oldest = nullptr;
+  for (uint32_t index = 0; index < shard_count; ++index) {
+    if (may_serve_requests(map, ShardId(index)) &&
+        (oldest == nullptr ||
+         recipients_[index].acknowledged_version < oldest->acknowledged_version)) {
+      oldest = &recipients_[index];
+    }
+  }
+  if (oldest == nullptr || !oldest->acknowledged_request) return {};
+  return compute_difference(
+      sessions, compute_difference(sessions, oldest->acknowledged_request->expired_sessions));
+}
+
 Task<> ExpiryBroadcaster::send_to_shard(ShardId shard,
                                         std::shared_ptr<const FenceSessionsRequest> request,
                                         uint64_t version, Semaphore::Permit permit) {
@@ -39,7 +72,9 @@ Task<> ExpiryBroadcaster::send_to_shard(ShardId shard,
   permit.release_units();
   Recipient& recipient = recipients_[shard.value];
   recipient.is_sending = false;
-  if (reply) recipient.acknowledged_version = version;
+  if (!reply) co_return;
+  recipient.acknowledged_version = version;
+  recipient.acknowledged_request = std::move(request);
 }
 
 }  // namespace reelfs::metadata::session

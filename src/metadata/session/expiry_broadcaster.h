@@ -17,13 +17,19 @@ class ExpiryBroadcaster {
 
   // Runs for the whole term.
   Task<> run_broadcasts();
+  // See ConfirmFencesRequest.
+  Task<Result<IntervalSet>> confirm_fences(IntervalSet sessions);
 
  private:
   struct Recipient {
     uint64_t acknowledged_version = 0;
+    std::shared_ptr<const FenceSessionsRequest> acknowledged_request;
     bool is_sending = false;
   };
 
+  // Returns those of `sessions` that the first `shard_count` shards have acknowledged.
+  [[nodiscard]] IntervalSet select_fenced_sessions(const IntervalSet& sessions,
+                                                   size_t shard_count) const;
   Task<> send_to_shard(ShardId shard, std::shared_ptr<const FenceSessionsRequest> request,
                        uint64_t version, Semaphore::Permit permit);
 

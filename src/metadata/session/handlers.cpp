@@ -46,6 +46,10 @@ Task<Result<rpc::Empty>> fence_sessions(ShardLeader& leader, FenceSessionsReques
   return leader.get_sessions().get_fence().fence_sessions(std::move(request));
 }
 
+Task<Result<IntervalSet>> confirm_fences(ShardLeader& leader, ConfirmFencesRequest request) {
+  return leader.get_sessions().get_broadcaster().confirm_fences(std::move(request.sessions));
+}
+
 Task<Result<IntervalSet>> end_sessions(ShardLeader& leader, EndSessionsRequest request) {
   CO_RETURN_IF_ERROR(co_await get_registry(leader).end_all_sessions(request.recovery_nonce));
   co_return get_registry(leader).list_expired_sessions();
@@ -62,6 +66,7 @@ void register_handlers(MetadataService& service) {
   service.register_handler(&list_sessions, PeerRole::kAdministrator);
   service.register_handler(&retain_inode);
   service.register_handler(&fence_sessions);
+  service.register_handler(&confirm_fences);
   service.register_handler(&end_sessions);
 }
 

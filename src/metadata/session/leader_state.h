@@ -19,6 +19,7 @@ class LeaderState {
   Task<Status> recover_state();
 
   SessionRegistry& get_registry() { return registry_; }
+  ExpiryBroadcaster& get_broadcaster() { return broadcaster_; }
   SessionFence& get_fence() { return fence_; }
   OrphanReclaimer& get_reclaimer() { return reclaimer_; }
 

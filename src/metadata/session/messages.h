@@ -21,6 +21,15 @@ struct FenceSessionsRequest {
   IntervalSet expired_sessions;
 };
 
+// To a home shard, from a shard on which its expired `sessions` have locks. Returns those of them
+// whose fence every shard has committed. From feature version 4.
+struct ConfirmFencesRequest {
+  static constexpr MethodId kMethod{640};
+  using Response = IntervalSet;
+
+  IntervalSet sessions;
+};
+
 // Method 456 is reserved.
 
 // From a shard to every home shard after its forced recovery, which can discard the locks of any

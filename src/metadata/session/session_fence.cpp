@@ -76,8 +76,10 @@ void SessionFence::schedule_purge(storage::View& view, const IntervalSet& sessio
 }
 
 Task<Status> SessionFence::run_purges() {
-  const auto select_sessions = [](storage::View& view) -> Result<IntervalSet> {
+  const auto select_sessions = [this](storage::View& view) -> Result<IntervalSet> {
     IntervalSet sessions = load_unpurged_sessions(view);
+    for (const auto& [home_shard, unconfirmed] : unconfirmed_sessions_)
+      sessions = compute_difference(sessions, unconfirmed);
     sessions.resize(std::min(sessions.size(), kPurgedIntervalsPerCommit));
     return sessions;
   };
@@ -93,15 +95,19 @@ Task<Status> SessionFence::run_purges() {
 }
 
 Task<Status> SessionFence::purge_sessions(IntervalSet sessions) {
+  IntervalSet lock_holders;
   for (const Table table : std::array{Table::kLockedInode, Table::kRequestRecord}) {
     for (auto begin = sessions.begin(); begin != sessions.end();) {
       const auto end =
           std::ranges::lower_bound(sessions, begin->first + kPurgeIdSpan, {}, &Interval::first);
-      CO_RETURN_IF_ERROR(co_await purge_table(table, IntervalSet(begin, end)));
+      CO_RETURN_IF_ERROR(co_await purge_table(table, IntervalSet(begin, end), lock_holders));
       begin = end;
     }
     reach_crash_point("session.locks_purged");
   }
+  for (const Interval holders : lock_holders) request_confirmation(holders);
+  sessions = compute_difference(sessions, lock_holders);
+  confirmed_sessions_ = compute_difference(confirmed_sessions_, sessions);
   co_return co_await leader_.get_leadership().execute_step([&](storage::View& view) -> Status {
     view.put_row(Key(Table::kUnpurgedSessions),
                  compute_difference(load_unpurged_sessions(view), sessions));
@@ -109,7 +115,8 @@ Task<Status> SessionFence::purge_sessions(IntervalSet sessions) {
   });
 }
 
-Task<Status> SessionFence::purge_table(Table table, const IntervalSet& sessions) {
+Task<Status> SessionFence::purge_table(Table table, const IntervalSet& sessions,
+                                       IntervalSet& lock_holders) {
   const bool has_locks = table == Table::kLockedInode;
   const size_t row_limit = has_locks ? kPurgedLocksPerStep : kPurgedRecordsPerStep;
   std::string begin(std::string_view(Key(table, sessions.front().first)));
@@ -119,7 +126,9 @@ Task<Status> SessionFence::purge_table(Table table, const IntervalSet& sessions)
     for (const storage::Row& row : rows) {
       const SessionId session(Key::parse_integer(row.key, 0));
       if (!contains_value(sessions, session.value)) continue;
-      if (has_locks) {
+      if (has_locks && !may_release_locks(session)) {
+        lock_holders = compute_union(lock_holders, {{session.value, session.value}});
+      } else if (has_locks) {
         const InodeId inode(Key::parse_integer(row.key, 1));
         file::release_session_locks(view, session, inode);
         files_.get_lock_signal(inode).notify_change();
@@ -135,6 +144,36 @@ Task<Status> SessionFence::purge_table(Table table, const IntervalSet& sessions)
     if (rows.size() < row_limit) co_return Status();
     begin = storage::get_successor_key(rows.back().key);
   }
+}
+
+bool SessionFence::may_release_locks(SessionId session) const {
+  return contains_value(confirmed_sessions_, session.value) ||
+         leader_.get_router().get_map().feature_version < kFeatureVersion4 ||
+         is_bug_planted("session.release_before_all_fences");
+}
+
+void SessionFence::request_confirmation(Interval sessions) {
+  const ShardId home_shard = get_home_shard(SessionId(sessions.first));
+  const auto [position, is_new] = unconfirmed_sessions_.try_emplace(home_shard);
+  position->second = compute_union(position->second, {sessions});
+  if (is_new) leader_.spawn_task(fetch_confirmations(home_shard));
+}
+
+Task<> SessionFence::fetch_confirmations(ShardId home_shard) {
+  IntervalSet& unconfirmed = unconfirmed_sessions_.at(home_shard);
+  Backoff backoff(kFirstFetchRetryDelay, leader_.get_options().sessions.tick_interval);
+  while (!unconfirmed.empty()) {
+    co_await sleep_for(backoff.take_delay());
+    const Result<IntervalSet> confirmed =
+        co_await leader_.get_router().call_leader(home_shard, ConfirmFencesRequest{unconfirmed});
+    if (!confirmed || confirmed->empty()) continue;
+    record_coverage("session.fences_confirmed");
+    unconfirmed = compute_difference(unconfirmed, *confirmed);
+    confirmed_sessions_ = compute_union(confirmed_sessions_, *confirmed);
+    has_unpurged_sessions_ = true;
+    purge_waiter_.notify_all();
+  }
+  unconfirmed_sessions_.erase(home_shard);
 }
 
 }  // namespace reelfs::metadata::session

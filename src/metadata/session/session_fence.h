@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "metadata/file/leader_state.h"
 #include "metadata/keys.h"
 #include "metadata/session/messages.h"
@@ -14,7 +16,8 @@ class LeaderContext;
 namespace reelfs::metadata::session {
 
 // Logs that sessions have expired, and releases their request records and locks afterwards, so
-// neither a late request nor a late write can run.
+// neither a late request nor a late write can run. A lock can protect the files of any shard, so it
+// is released only when all of them have logged the expiry.
 class SessionFence {
  public:
   SessionFence(LeaderContext& leader, file::LeaderState& files) : leader_(leader), files_(files) {}
@@ -33,12 +36,20 @@ class SessionFence {
   // `sessions` includes those that were scheduled before.
   void schedule_purge(storage::View& view, const IntervalSet& sessions);
   Task<Status> purge_sessions(IntervalSet sessions);
-  // Erases the rows of `sessions` in `table`, whose keys begin with a session id.
-  Task<Status> purge_table(Table table, const IntervalSet& sessions);
+  // Erases the rows of `sessions` in `table`, whose keys begin with a session id. Adds the sessions
+  // whose locks must stay to `lock_holders`.
+  Task<Status> purge_table(Table table, const IntervalSet& sessions, IntervalSet& lock_holders);
+  [[nodiscard]] bool may_release_locks(SessionId session) const;
+  void request_confirmation(Interval sessions);
+  // Runs until `home_shard` has no unconfirmed session.
+  Task<> fetch_confirmations(ShardId home_shard);
 
   LeaderContext& leader_;
   file::LeaderState& files_;
   bool has_unpurged_sessions_ = true;
+  // The unpurged lock holders that some shard may not have fenced, by home shard, and the others.
+  std::map<ShardId, IntervalSet> unconfirmed_sessions_;
+  IntervalSet confirmed_sessions_;
   WaitList purge_waiter_;
 };
 
