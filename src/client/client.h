@@ -8,6 +8,7 @@
 
 #include "client/cache/memory_budget.h"
 #include "client/file/read_cache.h"
+#include "client/file/upload_window.h"
 #include "client/routing/failover_call.h"
 #include "client/routing/node_pool.h"
 #include "client/routing/request_router.h"
@@ -62,6 +63,7 @@ class Client {
   [[nodiscard]] RequestRouter& get_router() { return router_; }
   [[nodiscard]] CapabilityTable& get_capabilities() { return *capabilities_; }
   [[nodiscard]] MemoryBudget& get_write_budget() { return write_budget_; }
+  [[nodiscard]] UploadWindow& get_upload_window() { return upload_window_; }
   [[nodiscard]] ReadCachePool& get_read_caches() { return read_caches_; }
 
   [[nodiscard]] MemoryBudget& get_metadata_budget() { return metadata_budget_; }
@@ -98,6 +100,7 @@ class Client {
   absl::flat_hash_map<LeaseEpoch, std::function<void(const RecallBatch&)>> recall_listeners_;
   MemoryBudget metadata_budget_;
   MemoryBudget write_budget_;
+  UploadWindow upload_window_;
   ReadCachePool read_caches_;
   TaskScope scope_;
 };

@@ -9,7 +9,8 @@ namespace reelfs::client {
 OpenInode::OpenInode(Session& session, InodeId inode)
     : session_(session),
       inode_(inode),
-      write_buffer_(session.get_client().get_write_budget(), *this) {
+      write_buffer_(session.get_client().get_write_budget(),
+                    session.get_client().get_upload_window(), *this) {
   session_.open_inodes_.emplace(inode_, this);
 }
 

@@ -38,7 +38,7 @@ void WriteBuffer::add_write(const std::shared_ptr<const FileAuthority>& authorit
       should_force_path("client.seal_early")) {
     seal_dirty_ranges();
   }
-  reservation_.set_size(dirty_.get_byte_count() + sealed_bytes_);
+  update_reservations();
   if (!queued_.empty()) start_requests();
 }
 
@@ -102,8 +102,10 @@ size_t WriteBuffer::get_unstored_limit() const {
 
 bool WriteBuffer::exceeds_limits() const {
   const size_t byte_count = dirty_.get_byte_count() + sealed_bytes_;
-  return byte_count >= kMaximumBufferedBytes ||
-         byte_count - uploaded_bytes_ >= get_unstored_limit() ||
+  const size_t unstored_bytes = byte_count - uploaded_bytes_;
+  const size_t piece_size = sender_.get_upload_size();
+  return byte_count >= kMaximumBufferedBytes || unstored_bytes >= get_unstored_limit() ||
+         (unstored_bytes > piece_size && window_.is_full(piece_size)) ||
          queued_.size() >= kMaximumActiveSegmentCount;
 }
 
@@ -148,7 +150,8 @@ void WriteBuffer::seal_window(uint64_t begin, uint64_t end, uint64_t inline_end)
 
 void WriteBuffer::queue_segment(PackedRanges content, SegmentState state) {
   sealed_bytes_ += content.data.size();
-  queued_.push_back({++last_sequence_, dirty_authority_, std::move(content), state});
+  queued_.push_back({++last_sequence_, dirty_authority_, std::move(content), state,
+                     window_.begin_sample(get_loop().get_time())});
 }
 
 // A request can complete inside spawn_task, and then calls this again.
@@ -236,6 +239,7 @@ Task<> WriteBuffer::write_segment(SegmentIterator segment) {
         record_coverage("client.buffered_write_failed");
         sender_.record_lost_write(result.error().code);
       }
+      window_.record_stored_bytes(length);
       remaining = remaining.get_slice(length);
       range = {range.offset + length, range.length - length};
     }
@@ -254,6 +258,9 @@ Task<> WriteBuffer::upload_segment(SegmentIterator segment) {
     segment->state = SegmentState::kUploaded;
     uploaded_bytes_ += segment->content.data.size();
     ++uploaded_count_;
+    window_.record_stored_bytes(segment->content.data.size());
+    if (segment->content.data.size() >= sender_.get_upload_size())
+      window_.finish_sample(segment->sample, get_loop().get_time());
   } else {
     // Only the shard decides whether an error such as kNoSpace is final.
     record_coverage("client.upload_failed");
@@ -284,11 +291,17 @@ Task<> WriteBuffer::commit_segments(std::vector<SegmentIterator> segments) {
 
 void WriteBuffer::remove_segment(SegmentIterator segment) {
   sealed_bytes_ -= segment->content.data.size();
-  reservation_.set_size(dirty_.get_byte_count() + sealed_bytes_);
   active_.erase(segment);
 }
 
+void WriteBuffer::update_reservations() {
+  const size_t byte_count = dirty_.get_byte_count() + sealed_bytes_;
+  reservation_.set_size(byte_count);
+  unstored_reservation_.set_size(byte_count - uploaded_bytes_);
+}
+
 void WriteBuffer::handle_progress() {
+  update_reservations();
   progress_waiters_.notify_all();
   if (is_empty()) empty_waiters_.notify_all();
   start_requests();

@@ -8,6 +8,7 @@
 #include "client/cache/memory_budget.h"
 #include "client/file/dirty_ranges.h"
 #include "client/file/file_authority.h"
+#include "client/file/upload_window.h"
 #include "runtime/task_scope.h"
 #include "runtime/wait_list.h"
 
@@ -44,8 +45,12 @@ class WriteBuffer {
   // The longest time for which a write waits to be coalesced or committed with later ones.
   static constexpr Duration kWriteBackDelay = 500ms;
 
-  WriteBuffer(MemoryBudget& budget, WriteSender& sender)
-      : budget_(budget), reservation_(budget), sender_(sender) {}
+  WriteBuffer(MemoryBudget& budget, UploadWindow& window, WriteSender& sender)
+      : budget_(budget),
+        reservation_(budget),
+        window_(window),
+        unstored_reservation_(window.get_unstored_bytes()),
+        sender_(sender) {}
 
   // Requires 0 < data.size() <= kMaximumTransferSize.
   void add_write(const std::shared_ptr<const FileAuthority>& authority, uint64_t offset,
@@ -82,6 +87,7 @@ class WriteBuffer {
     std::shared_ptr<const FileAuthority> authority;
     PackedRanges content;
     SegmentState state = SegmentState::kAwaitsWrite;
+    UploadWindow::Sample sample;
     std::string receipt;
   };
   using SegmentIterator = std::list<Segment>::iterator;
@@ -105,10 +111,13 @@ class WriteBuffer {
   Task<> upload_segment(SegmentIterator segment);
   Task<> commit_segments(std::vector<SegmentIterator> segments);
   void remove_segment(SegmentIterator segment);
+  void update_reservations();
   void handle_progress();
 
   MemoryBudget& budget_;
   MemoryBudget::Reservation reservation_;
+  UploadWindow& window_;
+  MemoryBudget::Reservation unstored_reservation_;
   WriteSender& sender_;
 
   DirtyRanges dirty_;
