@@ -13,6 +13,8 @@
 #include "fuse/kernel/background_requests.h"
 #include "fuse/kernel/file_notifier.h"
 #include "fuse/kernel/kernel_connection.h"
+#include "fuse/locks/lost_lock_fence.h"
+#include "fuse/locks/open_file_synchronizer.h"
 #include "fuse/mount.h"
 #include "fuse/nodes/invisible_rename_guard.h"
 #include "fuse/nodes/lookup_history.h"
@@ -38,6 +40,8 @@ struct FileHandle {
   Credentials credentials;
   client::OpenOptions options;
   std::shared_ptr<SessionFile> current;
+  // The opener of a handle that can be mapped for writing, or 0 if /proc does not show it.
+  std::optional<pid_t> mapping_process_id;
 };
 
 struct DirectoryHandle {
@@ -83,10 +87,11 @@ struct MountState {
   MountState(MountOptions mount_options, Process& process)
       : options(std::move(mount_options)),
         client(process.get_network(), options.client),
-        sessions(client),
+        sessions(client,
+                 [this](InodeId inode) { return file_synchronizer.collect_other_stores(inode); }),
         kernel(*this, process),
         file_notifier(kernel, nodes, process),
-        end_reader_pool(process, "end-readers", 1),
+        blocking_inspection_pool(process, "inspect-slow", 1),
         name_service(process.create_worker_pool("groups", 1), gateway::look_up_system_groups),
         inspection_pool(process.create_worker_pool("inspect", kInspectionThreadCount)) {
     client.get_capabilities().enable_eviction([this] { return nodes.list_inodes(); });
@@ -98,8 +103,8 @@ struct MountState {
   KernelConnection kernel;
   NodeTable nodes;
   FileNotifier file_notifier;
-  // For EndReaders::select_finished_threads.
-  OverflowPool end_reader_pool;
+  // For the reads of /proc that can wait for this mount.
+  OverflowPool blocking_inspection_pool;
   BackgroundRequests background_requests{kernel};
   SnapshotEpochs snapshot_epochs{nodes};
   // Part of each handle of name_to_handle_at. Another cluster has the same inode numbers, so it
@@ -116,6 +121,8 @@ struct MountState {
   HandleTable<FileHandle> files;
   // Each stays until its release is complete.
   absl::btree_map<std::pair<KernelNodeId, HandleId>, const FileHandle*> writable_handles;
+  LostLockFence lost_locks{*this};
+  OpenFileSynchronizer file_synchronizer{*this};
   HandleTable<DirectoryHandle> directories;
   GroupReader groups;
   gateway::GroupResolver name_service;

@@ -51,7 +51,10 @@ Task<> SessionProvider::restore_session(std::optional<Duration> timeout,
   }
   check_time_ = get_loop().get_time();
   auto session = co_await client::Session::create_session(client_, timeout, lost_writes_);
-  if (session) session_ = std::move(*session);
+  if (session) {
+    session_ = std::move(*session);
+    session_->set_lock_release_handler(on_lock_release_);
+  }
   completion.set_value(session ? Status() : make_error(std::move(session.error())));
 }
 

@@ -15,7 +15,8 @@ namespace reelfs::fuse {
 // was stopped, suspended or cut off, no operation starts until the session has been checked.
 class SessionProvider {
  public:
-  explicit SessionProvider(client::Client& client) : client_(client) {}
+  explicit SessionProvider(client::Client& client, client::LockReleaseHandler on_lock_release = {})
+      : client_(client), on_lock_release_(std::move(on_lock_release)) {}
 
   // Returns nullptr if there is no session or it is known to have ended.
   [[nodiscard]] std::shared_ptr<client::Session> find_current_session() const {
@@ -35,6 +36,7 @@ class SessionProvider {
   Task<> check_session();
 
   client::Client& client_;
+  client::LockReleaseHandler on_lock_release_;
   std::shared_ptr<client::Session> session_;
   std::shared_ptr<client::LostWrites> lost_writes_ = std::make_shared<client::LostWrites>();
   // When the request was sent that last created or checked the session.

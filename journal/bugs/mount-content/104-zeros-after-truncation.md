@@ -48,7 +48,7 @@ valid page and discarded dirty ones. A short read that began after a raise had d
 The report's script had 1 of 1,693, and now none of 1,675.
 
 **Still open.** The wait for another caller ends if that sleeps or has run for 1 ms, and needs a readable descriptor. A local extension does not wait.
-`KnownIssuePreemptedStatDiscardsNoStoreAfterALocalExtension` lost the store in 10 of 10 runs.
+`KnownIssuePreemptedStatDiscardsNoStoreAfterALocalExtension` lost the store in 10 of 10 runs, until [a later fix](../../design/stores-to-mappings.md).
 
 **Attempt for appends.** A build held short reads from an append's invalidation until its reply, and invalidated around their pages. Over 2% of the reads still had zeros, against 0.8% without it. A trace
 showed full replies whose page was zeroed afterwards: the lowering call waits for the held page, and the append's reply restores the size meanwhile. It was not kept.

@@ -36,3 +36,5 @@ and reads the attributes of the mount's root.
 **Still open.** `invalidate_inode_pages2` removes pinned pages, and no request shows them. `FUSE_NOTIFY_STORE` would update an outdated page in place, but would overwrite its
 stores. So the loss remains after a remote change (`KnownIssueLockCallAfterARemoteWriteKeepsAPinnedPage`), and for the other drops that
 [the guarantees](../../../docs/linux-limits.md#limits-of-the-kernel) list. A change of a link or an extended attribute counts as remote unless the session sees the attributes directly before and after it.
+
+[A later control](../../design/stores-to-mappings.md) compares the two histories on another file system.

@@ -26,3 +26,5 @@ Local opens and lock calls [no longer cause one](pinned-pages-dropped.md).
 
 **Still open.** After an invalidation the two orders send the same requests (`KnownIssueStoreRestoresAByteOfAWriteThatOverlapsAnInvalidation`). The mount also assumes one where the kernel
 can invalidate by itself. Without the omission, a store to any other byte of the page would revert a synced write, which is worse.
+
+[A later control](../../design/stores-to-mappings.md) compares the two histories on another file system.

@@ -15,3 +15,5 @@ than an error, so it was undone. `MountExpiredHolderTest.EarlierReaderSharesTheP
 **Test.** `MountExpiredHolderTest.KnownIssueStoreSucceedsWhileAnExpiredLockHolderHasTheFileOpen` is expected to fail.
 
 The fix of bug 35 stays: this loss is reported to the program, and that bug replaced another client's synced data without an error.
+
+[A later control](../../design/stores-to-mappings.md) compares the two histories on another file system.

@@ -13,7 +13,7 @@ at every lock call was rejected without a trial: readers would wait for unrelate
 A shared lock can protect writes too, as when writers share a lock that excludes a backup. Its release now flushes in the same way. Each range has its own request time,
 which it keeps through conversions and merges, so a long-lived lock on other bytes does not widen the flush.
 
-**Still open.** The grant refreshes only the locked file, so a descriptor of another file that was opened before it can have old content and an old size.
+**Open in 0.4.0,** and [fixed since](../../design/lock-covers-other-files.md). The grant refreshes only the locked file, so a descriptor of another file that was opened before it can have old content and an old size.
 The release does not collect the stores to other files' mappings.
 
 **Failed attempts.** Two prototypes applied the locked file's steps to the mount's other open files. In each run, one process locked and unlocked a file in a loop, while another made 10,000 direct reads

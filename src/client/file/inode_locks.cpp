@@ -115,6 +115,16 @@ bool InodeLocks::has_locks_of(const OpenFile* file) const {
   return std::ranges::find(ranges_, file, &HeldRange::file) != ranges_.end();
 }
 
+std::vector<FileLock> InodeLocks::list_exclusive_locks(const OpenFile* file) const {
+  std::vector<FileLock> locks;
+  for (const HeldRange& range : ranges_) {
+    if (range.lock.type == LockType::kExclusive && !range.is_abandoned &&
+        (file == nullptr || range.file == file))
+      locks.push_back(range.lock);
+  }
+  return locks;
+}
+
 std::vector<uint64_t> InodeLocks::list_boundaries() const {
   std::vector<uint64_t> offsets;
   for (const HeldRange& range : ranges_) {
@@ -194,7 +204,8 @@ Task<Result<std::optional<FileLock>>> InodeLocks::send_change(FileLock lock) {
       lock_time = std::min(lock_time, range.request_time);
     }
   }
-  if (lock_time != TimePoint::max()) co_await session.flush_writes_since(lock_time);
+  if (lock_time != TimePoint::max())
+    co_await session.prepare_lock_release(inode_.get_id(), lock_time);
   lock.session = session.get_id();
   co_return co_await session.call(SetLockRequest{.inode = inode_.get_id(), .lock = lock});
 }

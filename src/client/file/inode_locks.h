@@ -64,6 +64,8 @@ class InodeLocks {
 
   [[nodiscard]] bool has_locks() const { return !ranges_.empty(); }
   [[nodiscard]] bool has_locks_of(const OpenFile* file) const;
+  // Omits the ranges that are being released, and with `file` those of other files.
+  [[nodiscard]] std::vector<FileLock> list_exclusive_locks(const OpenFile* file = nullptr) const;
   // Returns the offsets at which an exclusive lock begins, and those that follow its last byte.
   [[nodiscard]] std::vector<uint64_t> list_boundaries() const;
 

@@ -57,6 +57,8 @@ Task<Result<Bytes>> OpenFile::read_at(uint64_t offset, size_t length, bool is_di
   co_return Bytes(std::move(content));
 }
 
+void OpenFile::invalidate_content() { inode_->invalidate_content(); }
+
 Task<Status> OpenFile::write_at(uint64_t offset, Bytes data) {
   // The server clears setuid and setgid on a write, which must be visible when the write returns.
   const bool changes_mode = (inode_->get_committed_attributes().mode & (S_ISUID | S_ISGID)) != 0;
@@ -194,6 +196,12 @@ Task<Status> OpenFile::wait_for_lock(FileLock lock, Interruption* interruption,
 
 Task<Result<std::optional<FileLock>>> OpenFile::test_lock(FileLock lock) {
   return inode_->get_locks().test_lock(lock);
+}
+
+bool OpenFile::has_locks() const { return inode_->get_locks().has_locks_of(this); }
+
+std::vector<FileLock> OpenFile::list_exclusive_locks() const {
+  return inode_->get_locks().list_exclusive_locks(this);
 }
 
 std::vector<uint64_t> OpenFile::list_lock_boundaries() const {

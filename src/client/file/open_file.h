@@ -76,6 +76,8 @@ class OpenFile {
   // Returns fewer than `length` bytes only at the end of the file. `is_direct` gives one call the
   // effect of OpenOptions::is_direct.
   Task<Result<Bytes>> read_at(uint64_t offset, size_t length, bool is_direct = false);
+  // Drops what the session has cached of the inode's content.
+  void invalidate_content();
   // Calls commit_write if the file is synchronous, and otherwise buffer_write.
   Task<Status> write_at(uint64_t offset, Bytes data);
   // After the failure of a buffered write, every read, write, flush, set_lock and close_file of
@@ -114,6 +116,9 @@ class OpenFile {
                              LockGrantHandler on_grant = {});
   // F_GETLK.
   Task<Result<std::optional<FileLock>>> test_lock(FileLock lock);
+  // These two cover the ranges that were last locked through this file.
+  [[nodiscard]] bool has_locks() const;
+  [[nodiscard]] std::vector<FileLock> list_exclusive_locks() const;
   // See InodeLocks::list_boundaries.
   [[nodiscard]] std::vector<uint64_t> list_lock_boundaries() const;
 

@@ -56,6 +56,11 @@ Task<std::vector<std::shared_ptr<OpenInode>>> Session::flush_writes_since(TimePo
   co_return inodes;
 }
 
+Task<> Session::prepare_lock_release(InodeId inode, TimePoint lock_time) {
+  if (on_lock_release_ && !has_ended_) co_await on_lock_release_(inode);
+  co_await flush_writes_since(lock_time);
+}
+
 Task<Status> Session::close_session(std::optional<Duration> timeout) {
   const auto inodes = co_await flush_writes_since(TimePoint::min());
   mark_ended();
@@ -234,6 +239,11 @@ Task<> Session::flush_inode(InodeId inode) {
   if (const std::shared_ptr<OpenInode> held = find_open_inode(inode)) {
     co_await held->get_write_buffer().flush_segments();
   }
+}
+
+std::vector<FileLock> Session::list_exclusive_locks(InodeId inode) const {
+  const std::shared_ptr<OpenInode> held = find_open_inode(inode);
+  return held ? held->get_locks().list_exclusive_locks() : std::vector<FileLock>();
 }
 
 Task<Status> Session::release_owner_locks(InodeId inode, LockOwnerId owner) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -17,6 +18,10 @@
 #include "protocol/namespace_operations.h"
 
 namespace reelfs::client {
+
+// Runs before a lock on the inode is released or downgraded, to pass on writes that the session has
+// not received yet.
+using LockReleaseHandler = std::function<Task<>(InodeId)>;
 
 // A client's identity in the cluster: its exactly-once mutations, open files and locks.
 //
@@ -86,12 +91,16 @@ class Session {
   // Waits until the writes that this session has buffered for `inode` are committed or have failed.
   // A failure is recorded in get_lost_writes().
   Task<> flush_inode(InodeId inode);
-  // Flushes the inodes that were written at or after `time`, and returns them.
-  Task<std::vector<std::shared_ptr<OpenInode>>> flush_writes_since(TimePoint time);
+  // Commits what a lock on `inode` may have protected since `lock_time`.
+  Task<> prepare_lock_release(InodeId inode, TimePoint lock_time);
+  void set_lock_release_handler(LockReleaseHandler handler) {
+    on_lock_release_ = std::move(handler);
+  }
   // Keeps `inode` from being reclaimed while the result exists, without opening it. See
   // OpenOptions::round_count_before_lookup.
   std::shared_ptr<OpenInode> hold_found_inode(InodeId inode,
                                               std::optional<RoundCount> round_count_before_lookup);
+  [[nodiscard]] std::vector<FileLock> list_exclusive_locks(InodeId inode) const;
   // Releases the byte-range locks of `owner` on `inode`, as closing any descriptor does in POSIX.
   // Sends nothing if it has none.
   Task<Status> release_owner_locks(InodeId inode, LockOwnerId owner);
@@ -135,6 +144,8 @@ class Session {
 
   Session(Client& client, Route route, SessionId id);
 
+  // Flushes the inodes that were written at or after `time`, and returns them.
+  Task<std::vector<std::shared_ptr<OpenInode>>> flush_writes_since(TimePoint time);
   void mark_ended();
   Task<> send_keep_alives(Duration interval);
   std::shared_ptr<OpenInode> hold_inode(InodeId inode);
@@ -147,6 +158,7 @@ class Session {
   bool has_ended_ = false;
   WaitList end_waiters_;
   std::shared_ptr<LostWrites> lost_writes_;
+  LockReleaseHandler on_lock_release_;
   TimePoint renewal_time_;
   // The cache checks permissions, so it needs the ids that the server would use.
   bool squashes_root_ = false;

@@ -129,9 +129,10 @@ FileLock convert_to_byte_range_lock(const struct flock& lock, LockOwnerId owner)
   return result;
 }
 
-FileLock convert_to_flock_lock(int operation, LockOwnerId owner, pid_t thread_id) {
-  FileLock result{
-      .owner = owner, .family = LockFamily::kFlock, .process_id = static_cast<uint32_t>(thread_id)};
+FileLock convert_to_flock_lock(int operation, LockOwnerId owner, pid_t process_id) {
+  FileLock result{.owner = owner,
+                  .family = LockFamily::kFlock,
+                  .process_id = static_cast<uint32_t>(process_id)};
   if ((operation & LOCK_SH) != 0) result.type = LockType::kShared;
   if ((operation & LOCK_EX) != 0) result.type = LockType::kExclusive;
   return result;

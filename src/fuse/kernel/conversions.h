@@ -26,7 +26,7 @@ Result<RenameMode> convert_to_rename_mode(unsigned rename_flags);
 Result<AllocateRequest> convert_to_allocation(int fallocate_mode, off_t offset, off_t length);
 [[nodiscard]] FileLock convert_to_byte_range_lock(const struct flock& lock, LockOwnerId owner);
 // `operation` is the argument of flock(2).
-[[nodiscard]] FileLock convert_to_flock_lock(int operation, LockOwnerId owner, pid_t thread_id);
+[[nodiscard]] FileLock convert_to_flock_lock(int operation, LockOwnerId owner, pid_t process_id);
 [[nodiscard]] struct flock convert_to_posix_lock(const FileLock& lock);
 
 }  // namespace reelfs::fuse

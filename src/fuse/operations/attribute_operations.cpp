@@ -51,10 +51,16 @@ Task<Result<Attributes>> read_committed_attributes(Request& request, KernelNodeI
 
 // The request on whose behalf the daemon opens the file can hold its pages and its inode lock.
 Task<Status> serve_own_getattr(Request& request, KernelNodeId node) {
-  CO_ASSIGN_OR_RETURN(Attributes attributes,
-                      co_await request.get_session()->get_attributes(request.get_inode(node)));
-  prepare_lowering_reply(request.get_state(), node, attributes);
-  request.reply_with_attributes(node, attributes);
+  std::optional<Attributes> attributes =
+      request.get_session()->find_open_attributes(request.get_inode(node));
+  // The kernel ignores the reply unless a read waits, so a clean file then needs no shard.
+  if (!attributes || attributes->inode == InodeId() ||
+      request.get_state().nodes.get_node(node).page_cache.has_waiting_read()) {
+    CO_ASSIGN_OR_RETURN(attributes,
+                        co_await request.get_session()->get_attributes(request.get_inode(node)));
+  }
+  prepare_lowering_reply(request.get_state(), node, *attributes);
+  request.reply_with_attributes(node, *attributes);
   co_return Status();
 }
 
@@ -127,6 +133,8 @@ Task<Result<Attributes>> change_attributes(Request& request, SetAttributesReques
     co_return co_await request.get_session()->set_attributes(std::move(changes));
   }
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(*handle));
+  // The handle can be in a newer session than the request was when it was checked.
+  CO_RETURN_IF_ERROR(co_await request.get_state().lost_locks.check_caller(request.get_thread_id()));
   co_return co_await open->file->set_attributes(std::move(changes));
 }
 

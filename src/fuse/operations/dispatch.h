@@ -33,6 +33,7 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
   const uint32_t opcode = header.opcode;
   const KillAction kill_action = choose_kill_action(state.kernel.get_request());
   const bool has_caller = kill_action != KillAction::kNone;
+  const bool is_change = is_change_request(state.kernel.get_request());
   Status status;
   // These use only the session of their handle.
   if (opcode != FUSE_FLUSH && opcode != FUSE_RELEASE) {
@@ -62,6 +63,7 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
     status = co_await state.killed_callers.watch_operation(
         request, has_caller, wait_for_relocation(request, *relocation));
   }
+  if (status && is_change) status = co_await state.lost_locks.check_caller(request.get_thread_id());
   if (status) {
     status = co_await state.killed_callers.watch_operation(
         request, kill_action == KillAction::kCancel, operation(request, std::move(arguments)...));

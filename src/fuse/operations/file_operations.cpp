@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "fuse/caller/process_status.h"
 #include "fuse/kernel/conversions.h"
 #include "fuse/nodes/redundant_lookup.h"
 #include "fuse/operations/dispatch.h"
@@ -52,6 +53,7 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   }
   // Each mmap of such a handle drops the pages.
   if (bypasses_cache && access_mode != O_WRONLY) page_cache.mark_kernel_invalidation();
+  if (access_mode == O_RDWR) handle.mapping_process_id = read_process_id(request.get_thread_id());
   handle.current = std::make_shared<SessionFile>(request.get_session(), std::move(file));
   const HandleId id = request.get_state().files.add_handle(std::move(handle));
   file_info.fh = id.value;
@@ -214,11 +216,19 @@ Task<Status> serve_read(Request& request, KernelNodeId node, fuse_file_info file
   co_return Status();
 }
 
+// The close of a lost lock ends its fence, which must see the holder's stores first.
+Task<> collect_fenced_stores(MountState& state, const SessionFile& open) {
+  if (open.session->has_ended() && state.lost_locks.has_lost_locks() &&
+      !open.session->list_exclusive_locks(open.file->get_inode()).empty())
+    co_await state.file_synchronizer.collect_other_stores(open.file->get_inode());
+}
+
 // Sent for each close of a descriptor.
 Task<Status> serve_flush(Request& request, HandleId id, LockOwnerId owner) {
   if (id == HandleId()) co_return Status();
   const std::shared_ptr<SessionFile> open = request.get_state().files.get_handle(id).current;
   const InodeId inode = open->file->get_inode();
+  co_await collect_fenced_stores(request.get_state(), *open);
   Status flush_status = co_await open->file->flush_for_descriptor_close();
   Status release_status = co_await open->session->release_owner_locks(inode, owner);
   // The process may have locked the file through a descriptor of a newer session.
@@ -229,13 +239,11 @@ Task<Status> serve_flush(Request& request, HandleId id, LockOwnerId owner) {
   co_return flush_status ? release_status : flush_status;
 }
 
-// Sent after the last descriptor and mapping are gone. It releases flock and OFD locks.
-Task<Status> serve_release(Request& request, HandleId id) {
-  MountState& state = request.get_state();
-  if (id == HandleId()) co_return Status();
+Task<> close_handle(MountState& state, HandleId id) {
+  const KernelNodeId node = state.files.get_handle(id).node;
+  const NodePin pin(state.nodes, node);
   const std::unique_ptr<FileHandle> handle = unregister_handle(state, id);
-  const KernelNodeId node = handle->node;
-  PageCacheState& page_cache = get_page_cache(request, node);
+  PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
   // The stores to its mappings precede this request, but can arrive through another handle.
   if (may_have_dirty_pages(state, node)) co_await state.background_requests.wait_for_writes(node);
   client::OpenFile& file = *handle->current->file;
@@ -247,6 +255,18 @@ Task<Status> serve_release(Request& request, HandleId id) {
   state.writable_handles.erase({node, id});
   if (!handle->current->session->has_ended()) {
     page_cache.get_baselines().retain_pages(file.list_lock_boundaries());
+  }
+}
+
+// Sent after the last descriptor and mapping are gone. It releases flock and OFD locks.
+Task<Status> serve_release(Request& request, HandleId id) {
+  MountState& state = request.get_state();
+  if (id == HandleId()) co_return Status();
+  if (state.files.get_handle(id).current->file->has_locks()) {
+    // This waits for write-backs, which the kernel would queue behind too many unanswered releases.
+    state.requests.spawn_task(close_handle(state, id));
+  } else {
+    co_await close_handle(state, id);
   }
   co_return Status();
 }

@@ -79,6 +79,9 @@ Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, Fi
     co_await drop_boundary_pages(state, node, *state.files.get_handle(id).current->file, lock);
   }
   CO_RETURN_IF_ERROR(co_await synchronize_mapped_stores(state, node));
+  // A grant can suspend a fence, which must see the stores from before it.
+  if (lock.type == LockType::kExclusive && state.lost_locks.has_lost_locks())
+    co_await state.file_synchronizer.collect_other_stores(request.get_inode(node));
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
   const absl::Cleanup free_baselines = [&] {
     unlock.reset();
@@ -87,7 +90,10 @@ Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, Fi
   CO_RETURN_IF_ERROR(co_await change_lock(request, node, *open, lock, waits));
   page_cache.get_baselines().add_pages(open->file->list_lock_boundaries());
   // The new holder must read what the previous one wrote.
-  if (lock.type != LockType::kUnlock) co_await refresh_pages(state, node, *open->file);
+  if (lock.type != LockType::kUnlock) {
+    co_await refresh_pages(state, node, *open->file);
+    co_await state.file_synchronizer.refresh_other_files(node);
+  }
   co_await drop_boundary_pages(state, node, *open->file, lock);
   co_return Status();
 }
@@ -106,10 +112,13 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
                      convert_to_byte_range_lock(*lock, LockOwnerId(file->lock_owner)), waits != 0);
   };
   operations.flock = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file, int operation) {
-    dispatch_request(
-        handle, serve_set_lock, KernelNodeId(node), HandleId(file->fh),
-        convert_to_flock_lock(operation, LockOwnerId(file->lock_owner), fuse_req_ctx(handle)->pid),
-        (operation & LOCK_NB) == 0);
+    // libfuse passes only the id of the thread.
+    const uint32_t process_id =
+        parse_request_body<fuse_lk_in>(get_mount_state(handle).kernel.get_request()).lk.pid;
+    dispatch_request(handle, serve_set_lock, KernelNodeId(node), HandleId(file->fh),
+                     convert_to_flock_lock(operation, LockOwnerId(file->lock_owner),
+                                           static_cast<pid_t>(process_id)),
+                     (operation & LOCK_NB) == 0);
   };
 }
 

@@ -31,6 +31,7 @@ Task<Result<std::shared_ptr<SessionFile>>> obtain_written_file(Request& request,
                                                                HandleId id) {
   node.file_size.record_inode_lock_holder();
   CO_ASSIGN_OR_RETURN(auto open, co_await request.obtain_file(id));
+  CO_RETURN_IF_ERROR(co_await request.get_state().lost_locks.check_caller(request.get_thread_id()));
   open->file->set_writer(request.get_primary_credentials());
   co_return open;
 }
@@ -126,6 +127,8 @@ Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
   CO_ASSIGN_OR_RETURN(const auto open, co_await obtain_written_file(request, node, write.handle));
   const auto perform = write.is_cached ? perform_cached_write : perform_direct_write;
   CO_RETURN_IF_ERROR(co_await perform(request, id, *open->file, write));
+  if (write.get_span().end > node.file_size.get_size())
+    co_await wait_for_lowering_callers(request.get_state(), id);
   node.file_size.record_extension(write.get_span().end, open->file->get_known_size());
   // After an append to a file that has shrunk, the kernel restores its old size.
   if (open->file->get_known_size() < write.get_span().end) {
@@ -156,6 +159,8 @@ Task<Status> serve_allocate(Request& request, KernelNodeId id, HandleId handle, 
   }
   if (!allocation.keeps_size) {
     co_await retire_padding(request.get_state(), id, {node.file_size.get_size(), span.end});
+    if (span.end > node.file_size.get_size())
+      co_await wait_for_lowering_callers(request.get_state(), id);
     node.file_size.record_extension(span.end, open->file->get_known_size());
   }
   if (allocation.zeroes_range) node.page_cache.get_baselines().record_content(span, {});

@@ -90,10 +90,10 @@ Task<> announce_file_size(Request& request, std::optional<KernelNodeId> id, Attr
   id = observe_file_size(request, id, attributes);
   if (!id) co_return;
   if (state.nodes.get_node(*id).link_removal_count > 0) state.kernel.invalidate_attributes(*id);
-  // A caller that lowers the size zeroes the pages beyond it afterwards, so a raise must wait.
+  // A caller that lowers the size zeroes the pages beyond it afterwards, so an extension must wait.
   if (KernelFileSize& file_size = *find_file_size(state, *id);
       file_size.has_unconfirmed_shrink() && file_size.has_readable_handle()) {
-    file_size.get_readers().add_thread(request.get_thread_id());
+    file_size.add_lowering_caller(request.get_thread_id());
   }
   if (find_file_size(state, *id)->get_size() == attributes.size) co_return;
   if (may_wait) {
@@ -148,6 +148,7 @@ Task<> prepare_truncation_reply(Request& request, KernelNodeId id, uint64_t size
   if (const std::shared_ptr<Notification> store = node.file_size.get_store()) {
     co_await wait_unless_blocked(node.page_cache, store, {});
   }
+  if (size > node.file_size.get_size()) co_await wait_for_lowering_callers(state, id);
   const ByteSpan padding = node.page_cache.find_cached_part({node.file_size.get_size(), size});
   if (!padding.is_empty()) {
     co_await retire_unlocked_pages(state, id, padding);

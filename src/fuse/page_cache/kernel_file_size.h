@@ -137,6 +137,14 @@ class KernelFileSize {
   }
   [[nodiscard]] bool is_being_lowered() const { return lowering_count_ && *lowering_count_ > 0; }
 
+  // `thread_id` waits for a reply that can lower the size.
+  void add_lowering_caller(pid_t thread_id) {
+    readers_.add_thread(thread_id);
+    has_lowering_caller_ = true;
+  }
+  // True if there has been one since the previous call.
+  bool take_lowering_caller() { return std::exchange(has_lowering_caller_, false); }
+
   [[nodiscard]] EndReaders& get_readers() { return readers_; }
 
   void add_readable_handle(HandleId id) { readable_handles_.insert(id); }
@@ -163,6 +171,7 @@ class KernelFileSize {
   uint64_t size_ = 0;
   uint64_t newest_size_ = 0;
   bool has_ever_shrunk_ = false;
+  bool has_lowering_caller_ = false;
   SizeVersion version_;
   SizeVersion last_shrink_version_;
   SizeVersion confirmed_version_;

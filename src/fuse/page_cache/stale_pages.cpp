@@ -17,7 +17,7 @@ Task<> wait_for_preempted_readers(MountState& state, KernelNodeId id) {
   if (node == nullptr || node->file_size.get_readers().is_empty()) co_return;
   const auto readers = std::make_shared<EndReaders>(node->file_size.get_readers());
   const Future<bool> selection = state.kernel.start_work(
-      state.end_reader_pool, [readers] { *readers = readers->select_finished_threads(); });
+      state.blocking_inspection_pool, [readers] { *readers = readers->select_finished_threads(); });
   const bool is_selected = co_await selection.wait_for(kReaderSelectionTimeout);
   node = state.nodes.find_node(id);
   if (node == nullptr) co_return;
@@ -41,6 +41,31 @@ Task<> refresh_pages(MountState& state, KernelNodeId id, client::OpenFile& file)
     page_cache.record_refresh(version, *completion);
   }
   co_await completion->get_value();
+}
+
+Task<> drop_pages_around_reads(MountState& state, KernelNodeId id) {
+  PageCacheState& page_cache = state.nodes.get_node(id).page_cache;
+  page_cache.forget_refresh();
+  if (!page_cache.may_have_pages()) co_return;
+  // A page keeps its content during its write-back.
+  const std::vector<ByteSpan> reads =
+      has_read_write_handle(state, id) ? std::vector<ByteSpan>() : page_cache.repeat_transfers();
+  uint64_t offset = 0;
+  for (const ByteSpan read : reads) {
+    if (offset < read.begin)
+      co_await state.file_notifier.invalidate_pages(id, {offset, read.begin});
+    offset = std::max(offset, read.end);
+  }
+  co_await state.file_notifier.invalidate_pages(id, {offset, kMaximumFileSize});
+}
+
+Task<> wait_for_lowering_callers(MountState& state, KernelNodeId id) {
+  KernelFileSize& file_size = state.nodes.get_node(id).file_size;
+  if (!file_size.take_lowering_caller()) co_return;
+  const ByteSpan span{file_size.get_size(), kMaximumFileSize};
+  co_await retire_unlocked_pages(state, id, span);
+  // They may have zeroed a page that was read during that wait.
+  co_await invalidate_unlocked_pages(state, id, span);
 }
 
 Task<> retire_pages(MountState& state, KernelNodeId id, ByteSpan span) {

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
+#include <set>
 
 #include "fuse/kernel/kernel_version.h"
 #include "fuse/relocation/mount_walk.h"
@@ -25,28 +27,48 @@ bool is_readable_handle(const FileHandle& handle) {
   return (handle.options.access_mask & kAccessRead) != 0;
 }
 
-// The kernel can wait for an RCU grace period before it lists the leases.
-bool has_write_lease(dev_t device, InodeId inode) {
-  const std::string file_field =
-      fmt::format(" {:02x}:{:02x}:{} ", major(device), minor(device), inode.value);
+// Returns the lines of /proc/locks. The kernel can wait for an RCU grace period first.
+std::string read_lease_lines() {
+  std::string lines;
   std::ifstream locks("/proc/locks");
   for (std::string line; std::getline(locks, line);) {
-    if (absl::StrContains(line, file_field) && absl::StrContains(line, " LEASE ")) return true;
+    if (absl::StrContains(line, " LEASE ")) lines += line;
   }
-  return false;
+  return lines;
 }
 
-// Calls `write_pages` with a descriptor of the daemon. Returns false if that or the open fails.
-Task<bool> try_write_pages(MountState& state, KernelNodeId id, int (*write_pages)(int)) {
+// Calls `write_pages` with a descriptor of the daemon for each of `nodes`. Returns those for which
+// that or the open fails.
+Task<std::vector<KernelNodeId>> try_write_pages(MountState& state, std::vector<KernelNodeId> nodes,
+                                                int (*write_pages)(int)) {
   const OwnMount mount{state.options.mount_point, state.device, state.node_generation};
-  const KernelNode& node = state.nodes.get_node(id);
-  // Only a write lease can exist beside a writable descriptor, and it excludes any second one.
-  const bool may_have_lease = node.file_size.get_readable_handle_count() <= 1;
-  const auto open_and_write = [mount, id, inode = node.inode, may_have_lease, write_pages] {
-    if (may_have_lease && has_write_lease(mount.device, inode)) return EWOULDBLOCK;
-    return write_pages(open_own_node(mount, id, O_RDONLY | O_NONBLOCK).get_value());
+  std::map<KernelNodeId, std::string> lease_fields;
+  for (const KernelNodeId id : nodes) {
+    const KernelNode& node = state.nodes.get_node(id);
+    // Only a write lease can exist beside a writable descriptor, and it excludes any second one.
+    if (node.file_size.get_readable_handle_count() > 1) continue;
+    lease_fields[id] = fmt::format(" {:02x}:{:02x}:{} ", major(mount.device), minor(mount.device),
+                                   node.inode.value);
+  }
+  const auto remaining_nodes = std::make_shared<std::vector<KernelNodeId>>(std::move(nodes));
+  const auto open_and_write = [mount, lease_fields, remaining_nodes, write_pages] {
+    const std::string leases = lease_fields.empty() ? "" : read_lease_lines();
+    std::erase_if(*remaining_nodes, [&](KernelNodeId id) {
+      if (lease_fields.contains(id) && absl::StrContains(leases, lease_fields.at(id))) return false;
+      return write_pages(open_own_node(mount, id, O_RDONLY | O_NONBLOCK).get_value()) == 0;
+    });
+    return 0;
   };
-  co_return co_await state.kernel.call_own_mount(open_and_write) == 0;
+  co_await state.kernel.call_own_mount(open_and_write);
+  co_return std::move(*remaining_nodes);
+}
+
+Task<Status> collect_written_pages(MountState& state, std::vector<KernelNodeId> nodes) {
+  // An older kernel writes back a copy of the page, and an invalidation does not wait for that.
+  static const bool kWritesBackCopies = is_kernel_older_than("6.16");
+  if (kWritesBackCopies) co_return co_await collect_write_backs(state, std::move(nodes));
+  for (const KernelNodeId id : nodes) co_await state.background_requests.wait_for_writes(id);
+  co_return Status();
 }
 
 Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
@@ -70,6 +92,7 @@ Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id,
       })) {
     co_return make_error(ErrorCode::kSessionExpired);
   }
+  CO_RETURN_IF_ERROR(co_await state.lost_locks.check_write_back(node));
   for (ByteSpan span : spans) {
     while (!span.is_empty()) {
       // The page can have a store that follows that write.
@@ -118,38 +141,46 @@ Task<Status> drop_mapped_pages(MountState& state, KernelNodeId node) {
 Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node) {
   // Without FOPEN_NOFLUSH the close takes the inode lock, which the request can hold.
   static const bool kMayOmitFlush = !is_kernel_older_than("5.16");
-  if (!may_have_dirty_pages(state, node)) co_return Status();
+  return kMayOmitFlush ? collect_stores_of_files(state, {node}) : drop_mapped_pages(state, node);
+}
+
+Task<Status> collect_stores_of_files(MountState& state, std::vector<KernelNodeId> nodes) {
+  std::erase_if(nodes, [&state](KernelNodeId id) { return !may_have_dirty_pages(state, id); });
+  if (nodes.empty()) co_return Status();
   const auto write_pages = [](int descriptor) {
     return sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
   };
-  const auto is_truncating = [&state, node] {
-    const KernelNode* file = state.nodes.find_node(node);
-    return file != nullptr && file->page_cache.is_truncating();
+  std::set<KernelNodeId> truncated_nodes;
+  const auto add_truncated_nodes = [&] {
+    for (const KernelNodeId id : nodes) {
+      const KernelNode* node = state.nodes.find_node(id);
+      if (node != nullptr && node->page_cache.is_truncating()) truncated_nodes.insert(id);
+    }
   };
-  const bool was_truncating = is_truncating();
-  if (!kMayOmitFlush || !co_await try_write_pages(state, node, write_pages)) {
-    co_return co_await drop_mapped_pages(state, node);
-  }
-  CO_RETURN_IF_ERROR(co_await collect_invalidated_pages(state, node));
+  add_truncated_nodes();
+  const std::vector<KernelNodeId> unwritten_nodes =
+      co_await try_write_pages(state, nodes, write_pages);
+  for (const KernelNodeId id : unwritten_nodes) co_await state.file_notifier.invalidate_pages(id);
+  CO_RETURN_IF_ERROR(co_await collect_written_pages(state, nodes));
   // Before Linux 6.16, that omits the write-backs which the kernel withholds during a truncation.
-  if (!was_truncating && !is_truncating()) co_return Status();
-  co_await state.file_notifier.wait_for_inode_lock(node);
-  co_return co_await collect_invalidated_pages(state, node);
+  add_truncated_nodes();
+  for (const KernelNodeId id : truncated_nodes) {
+    co_await state.file_notifier.wait_for_inode_lock(id);
+    CO_RETURN_IF_ERROR(co_await collect_invalidated_pages(state, id));
+  }
+  co_return Status();
 }
 
 Task<Status> synchronize_mapped_stores(MountState& state, KernelNodeId node) {
-  if (!may_have_dirty_pages(state, node) || co_await try_write_pages(state, node, fdatasync))
+  if (!may_have_dirty_pages(state, node) ||
+      (co_await try_write_pages(state, std::vector(1, node), fdatasync)).empty())
     co_return Status();
   co_return co_await drop_mapped_pages(state, node);
 }
 
 Task<Status> collect_invalidated_pages(MountState& state, KernelNodeId node) {
-  // An older kernel writes back a copy of the page, and an invalidation does not wait for that.
-  static const bool kWritesBackCopies = is_kernel_older_than("6.16");
   if (!may_have_dirty_pages(state, node)) co_return Status();
-  if (kWritesBackCopies) co_return co_await collect_write_backs(state, {node});
-  co_await state.background_requests.wait_for_writes(node);
-  co_return Status();
+  co_return co_await collect_written_pages(state, std::vector(1, node));
 }
 
 Task<Status> collect_write_backs(MountState& state, std::vector<KernelNodeId> nodes) {

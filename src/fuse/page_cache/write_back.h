@@ -22,8 +22,10 @@ Task<Status> drop_mapped_pages(MountState& state, KernelNodeId node);
 // The same, but it keeps the pages if the daemon can open the node without breaking a lease. Direct
 // I/O into a page that is dropped meanwhile is lost.
 Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node);
-// The same under the inode lock, which the caller of the request must not hold. It then waits for
-// no request of another file.
+// The same for several files, whose inode locks the caller of the request must not hold.
+Task<Status> collect_stores_of_files(MountState& state, std::vector<KernelNodeId> nodes);
+// The same for one file under the inode lock, which the caller of the request must not hold. It
+// then waits for no request of another file.
 Task<Status> synchronize_mapped_stores(MountState& state, KernelNodeId node);
 // The same wait for the pages that have been invalidated or unmapped.
 Task<Status> collect_invalidated_pages(MountState& state, KernelNodeId node);

@@ -1,6 +1,5 @@
 // Each last check is expected to fail; docs/linux-limits.md describes the causes.
 #include <gtest/gtest-spi.h>
-#include <sys/file.h>
 #include <sys/mount.h>
 
 #include "cluster/support/guest_mount_fixture.h"
@@ -25,30 +24,6 @@ TEST_F(MountKnownIssueTest, RemotelyRemovedFileIsOpenedThroughAPathDescriptor) {
   const std::string path = fmt::format("/proc/{}/fd/{}", getpid(), file.get_value());
   ASSERT_TRUE(run_script("rm b/frame; while getfattr -d " + path + "; do sleep 0.2; done"));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_script("cat " + path)), "Stale file handle");
-}
-
-TEST_F(MountKnownIssueTest, LockOfASeparateFileRefreshesAnOpenFile) {
-  ASSERT_TRUE(run_script("printf old >b/data"));
-  const FileDescriptor file = open_file("a/data");
-  ASSERT_EQ(read_file_text(file), "old");
-  ASSERT_TRUE(run_script("flock b/lock sh -c 'printf new 1<>b/data'"));
-  const FileDescriptor lock_file = open_file("a/lock");
-  ASSERT_EQ(flock(lock_file.get_value(), LOCK_EX), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_file_text(file), "new"), "\"old\"");
-}
-
-TEST_F(MountKnownIssueTest, UnlockOfASeparateFileCommitsMappedStores) {
-  const FileDescriptor remote_file = open_file("b/data", O_RDWR | O_CREAT | O_DIRECT);
-  ASSERT_TRUE(write_file_text(remote_file, "old"));
-  const FileDescriptor file = open_file("a/data");
-  const SharedMapping mapping(file, 3);
-  const FileDescriptor lock_file = open_file("a/lock");
-  ASSERT_EQ(flock(lock_file.get_value(), LOCK_EX), 0);
-  mapping.store_text(0, "new");
-  ASSERT_EQ(flock(lock_file.get_value(), LOCK_UN), 0);
-  const std::string content = read_file_text(remote_file);
-  if (content == "new") GTEST_SKIP() << "the page was written back, as by another process's sync";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "new"), "\"old\"");
 }
 
 TEST_F(MountKnownIssueTest, MountFollowsADirectoryWhoseOldNameIsReusedAtOnce) {

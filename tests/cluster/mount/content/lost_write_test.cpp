@@ -61,7 +61,7 @@ TEST_F(MountLostWriteTest, LostStoreFailsRenamesUntilItsDescriptorIsClosed) {
   FileDescriptor file = open_file("a/temporary");
   ASSERT_EQ(ftruncate(file.get_value(), 1), 0);
   // A descriptor with a lock is not opened again in the next session.
-  ASSERT_EQ(lock_range(file, F_OFD_SETLK, F_WRLCK), 0);
+  ASSERT_EQ(lock_range(file, F_OFD_SETLK, F_RDLCK), 0);
   auto mapping = std::make_unique<SharedMapping>(file, 1);
   const FileDescriptor reader = open_file("a/temporary", O_RDONLY);
   ASSERT_TRUE(replace_session());
@@ -95,7 +95,7 @@ TEST_F(MountLostWriteTest, ExpiredLockHolderCannotWriteThroughAnotherMapping) {
 TEST_F(MountLostWriteTest, LostStoreFailsADirectoryRenameOnlyWhileItsFileHasALink) {
   ASSERT_TRUE(run_script("mkdir a/source; printf old >a/source/file"));
   const FileDescriptor expired_file = open_file("a/source/file");
-  ASSERT_EQ(lock_range(expired_file, F_OFD_SETLK, F_WRLCK), 0);
+  ASSERT_EQ(lock_range(expired_file, F_OFD_SETLK, F_RDLCK), 0);
   ASSERT_TRUE(replace_session());
   const SharedMapping mapping(open_file("a/source/file"), 1);
   mapping.store_text(0, "x");

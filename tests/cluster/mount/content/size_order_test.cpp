@@ -82,11 +82,8 @@ TEST_F(MountPreemptedStatTest, PreemptedStatAfterARemoteTruncationDiscardsNoLate
   EXPECT_EQ(store_during_preempted_stat(/*is_extension_local=*/false), "xS");
 }
 
-// The check is expected to fail, because a local extension does not wait for the stat.
-TEST_F(MountPreemptedStatTest, KnownIssuePreemptedStatDiscardsNoStoreAfterALocalExtension) {
-  const std::string content = store_during_preempted_stat(/*is_extension_local=*/true);
-  if (content == "xS") GTEST_SKIP() << "the race did not occur";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "xS"), "content");
+TEST_F(MountPreemptedStatTest, PreemptedStatDiscardsNoStoreAfterALocalExtension) {
+  EXPECT_EQ(store_during_preempted_stat(/*is_extension_local=*/true), "xS");
 }
 
 TEST_F(MountSizeOrderTest, RaiseForAReaderDoesNotFollowALocalTruncation) {

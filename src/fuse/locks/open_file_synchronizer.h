@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "fuse/nodes/node_table.h"
+#include "runtime/future.h"
+#include "runtime/semaphore.h"
+
+namespace reelfs::fuse {
+
+struct MountState;
+struct SessionFile;
+using SessionFilePointer = std::shared_ptr<SessionFile>;
+
+// No call says which files a lock protects, so its grant and its release apply to all open files of
+// the mount. See journal/design/lock-covers-other-files.md.
+class OpenFileSynchronizer {
+ public:
+  explicit OpenFileSynchronizer(MountState& state) : state_(state) {}
+
+  // After a grant, updates the size and the pages of each file that another client has changed.
+  Task<> refresh_other_files(KernelNodeId locked_node);
+  // Before a release, waits until the session has buffered the stores to their mappings.
+  Task<> collect_other_stores(InodeId locked_inode);
+
+ private:
+  Task<> refresh_file(HandleId id);
+  // Returns the file that has seen them, or nullptr if the read fails or exceeds its timeout.
+  Task<SessionFilePointer> try_read_attributes(KernelNodeId node, HandleId id);
+  Task<> mark_unavailable_until(KernelNodeId node, Future<SessionFilePointer> result);
+
+  MountState& state_;
+  // Each has an unanswered attribute read that has exceeded its timeout.
+  std::set<KernelNodeId> unavailable_nodes_;
+  // Concurrent releases share one collection.
+  std::set<KernelNodeId> uncollected_nodes_;
+  Semaphore collection_mutex_{1};
+};
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,73 @@
+#include "fuse/locks/process_inspector.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <utility>
+
+#include "fuse/caller/process_status.h"
+
+namespace reelfs::fuse {
+namespace {
+
+std::vector<std::filesystem::path> list_directory_paths(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  return paths;
+}
+
+}  // namespace
+
+const ProcessFiles& ProcessInspector::read_files(pid_t process_id) {
+  const auto [position, is_new] = files_.try_emplace(process_id);
+  ProcessFiles& files = position->second;
+  if (!is_new) return files;
+  for (const auto& path : list_directory_paths(fmt::format("/proc/{}/fd", process_id))) {
+    struct statx file = {};
+    if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &file) != 0) continue;
+    files.is_known = true;
+    if (makedev(file.stx_dev_major, file.stx_dev_minor) != device_) continue;
+    files.inodes.emplace(file.stx_ino);
+    // The mode of the link is the access mode of the descriptor.
+    constexpr mode_t kReadWriteMode = S_IRUSR | S_IWUSR;
+    struct stat link = {};
+    if (lstat(path.c_str(), &link) == 0 && (link.st_mode & kReadWriteMode) == kReadWriteMode)
+      files.read_write_inodes.emplace(file.stx_ino);
+  }
+  return files;
+}
+
+std::set<pid_t> ProcessInspector::list_processes_with_file(InodeId inode) {
+  if (!std::exchange(has_read_all_files_, true)) {
+    for (const auto& path : list_directory_paths("/proc")) {
+      pid_t process_id = 0;
+      if (absl::SimpleAtoi(path.filename().string(), &process_id) && process_id != getpid())
+        read_files(process_id);
+    }
+  }
+  std::set<pid_t> process_ids;
+  for (const auto& [process_id, files] : files_) {
+    if (files.inodes.contains(inode)) process_ids.insert(process_id);
+  }
+  return process_ids;
+}
+
+const std::vector<pid_t>& ProcessInspector::read_ancestry(pid_t thread_id) {
+  const auto [position, is_new] = ancestries_.try_emplace(thread_id);
+  if (is_new) {
+    for (pid_t id = read_process_id(thread_id); id != 0; id = read_parent_process_id(id))
+      position->second.push_back(id);
+  }
+  return position->second;
+}
+
+}  // namespace reelfs::fuse

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace reelfs::fuse {
+
+// What one process has open on a file system.
+struct ProcessFiles {
+  std::set<InodeId> inodes;
+  std::set<InodeId> read_write_inodes;
+  // False if the daemon may not inspect the descriptors, or the process has exited.
+  bool is_known = false;
+};
+
+// Reads the descriptors and the ancestors of processes from /proc, each only once. That can wait
+// for this mount, so the event loop must not use it.
+class ProcessInspector {
+ public:
+  // Ignores the files of other file systems than `device`.
+  explicit ProcessInspector(dev_t device) : device_(device) {}
+
+  const ProcessFiles& read_files(pid_t process_id);
+  // Omits the daemon.
+  std::set<pid_t> list_processes_with_file(InodeId inode);
+  // Returns the process of the thread and its ancestors, or nothing if /proc does not show it.
+  const std::vector<pid_t>& read_ancestry(pid_t thread_id);
+
+ private:
+  dev_t device_;
+  bool has_read_all_files_ = false;
+  std::map<pid_t, ProcessFiles> files_;
+  std::map<pid_t, std::vector<pid_t>> ancestries_;
+};
+
+}  // namespace reelfs::fuse
