@@ -140,9 +140,7 @@ Status Channel::send_frame(FrameHeader header, SplicedString frame) {
   return {};
 }
 
-Status Channel::check_peer() const {
-  return environment_.server.check_admission(connection_->get_peer_identity());
-}
+Status Channel::check_peer() const { return environment_.server.check_admission(*connection_); }
 
 Status Channel::disconnect_refused_peer() {
   Status status = connection_ ? check_peer() : Status();

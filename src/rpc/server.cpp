@@ -44,7 +44,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   }
 
   void check_admission() {
-    Status status = server_.check_admission(identity_);
+    Status status = server_.check_admission(*connection_);
     if (!status) refuse_connection(std::move(status.error()));
   }
 
@@ -325,7 +325,7 @@ void Server::handle_reply(const Connection& connection, MethodId method, const B
   const PeerIdentity& identity = connection.get_peer_identity();
   Handler* handler = find_handler(method, FrameKind::kMessage);
   if (handler == nullptr || identity.role < handler->get_minimum_role()) return;
-  if (!check_admission(identity)) return;
+  if (!check_admission(connection)) return;
   handler->count_call();
   handler->handle_message(payload, {&identity, &connection.get_peer_address()});
 }

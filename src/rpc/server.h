@@ -26,7 +26,7 @@ struct ConnectionLimits {
 };
 
 // Returns the error with which the requests of a peer are refused, if any.
-using AdmissionCheck = std::function<Status(const PeerIdentity&)>;
+using AdmissionCheck = std::function<Status(const Connection&)>;
 
 class RequestScheduler;
 
@@ -47,8 +47,8 @@ class Server {
   void handle_reply(const Connection& connection, MethodId method, const Bytes& payload);
   // Applies `check` to the present and the future connections.
   void set_admission_check(AdmissionCheck check);
-  Status check_admission(const PeerIdentity& identity) const {
-    return admission_check_ ? admission_check_(identity) : Status();
+  Status check_admission(const Connection& connection) const {
+    return admission_check_ ? admission_check_(connection) : Status();
   }
   [[nodiscard]] size_t get_connection_count() const { return connections_.size(); }
   [[nodiscard]] uint64_t count_calls(MethodId begin, MethodId end) const;

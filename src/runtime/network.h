@@ -17,6 +17,11 @@ namespace reelfs {
 
 inline constexpr size_t kMaximumFrameSize = size_t{16} << 20;
 
+// See docs/formats/transport.md.
+using TransportVersion = StrongId<struct TransportVersionTag, uint32_t>;
+inline constexpr TransportVersion kOldestTransportVersion{1};
+inline constexpr TransportVersion kNewestTransportVersion{2};
+
 // Ordered by privilege.
 enum class PeerRole : uint8_t { kClient, kAdministrator, kNode };
 
@@ -59,6 +64,10 @@ class Connection {
   // Has an empty name until the handshake has finished.
   [[nodiscard]] virtual const PeerIdentity& get_peer_identity() const = 0;
   [[nodiscard]] virtual const std::string& get_peer_address() const = 0;
+  // The highest version that both sides support. Valid when the handshake has finished.
+  [[nodiscard]] virtual TransportVersion get_transport_version() const {
+    return kNewestTransportVersion;
+  }
 };
 
 // A process listens on one "host:port" address, and each connection names the lane that serves it.

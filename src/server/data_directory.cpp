@@ -11,7 +11,7 @@ namespace {
 
 constexpr const char* kManifestPath = "manifest";
 constexpr const char* kNewManifestPath = "manifest.new";
-// The manifest starts with this text, the map's feature version and a newline, in every version.
+// The manifest starts with this text, the feature version in use and a newline, in every version.
 constexpr std::string_view kManifestPrefix = "reelfs data directory, format ";
 
 constexpr const char* kDiskLabelPath = "label";
@@ -136,8 +136,9 @@ Status remove_manifest(Disk& disk) {
 }
 
 Status store_manifest(Disk& disk, const Manifest& manifest) {
-  const std::string content = fmt::format("{}{}\n{}", kManifestPrefix, manifest.map.feature_version,
-                                          add_envelope(encode_value(manifest)));
+  const FeatureVersion format = std::max(manifest.map.feature_version, kOldestPeerFeatureVersion);
+  const std::string content =
+      fmt::format("{}{}\n{}", kManifestPrefix, format, add_envelope(encode_value(manifest)));
   RETURN_IF_ERROR(replace_file(disk, kManifestPath, kNewManifestPath, content));
   return disk.sync_directory("");
 }

@@ -3,6 +3,7 @@
 #include "controller/health/load_reporter.h"
 #include "gateway/native/native_front_end.h"
 #include "metadata/handlers.h"
+#include "server/peer_versions.h"
 
 namespace reelfs::server {
 namespace {
@@ -42,7 +43,7 @@ Lane::Lane(NodeContext& context, LaneIndex index)
   } else {
     start_data_services();
   }
-  refuse_revoked_peers();
+  refuse_revoked_and_outdated_peers();
   gateway::register_native_front_end(router_, gateway_);
   if (context.record_network) {
     nfs_server_.emplace(*context.record_network, *context.nfs_services, gateway_, router_,
@@ -55,9 +56,10 @@ Lane::Lane(NodeContext& context, LaneIndex index)
 }
 
 void Lane::install_map(std::shared_ptr<const ClusterMap> map) {
-  const bool has_new_revocations = map->revocations != map_holder_.get_map().revocations;
+  const bool has_admission_changed = map->revocations != map_holder_.get_map().revocations ||
+                                     map->feature_version != map_holder_.get_map().feature_version;
   map_holder_.set_map(std::move(map));
-  if (has_new_revocations) refuse_revoked_peers();
+  if (has_admission_changed) refuse_revoked_and_outdated_peers();
   if (replica_supervisor_) replica_supervisor_->bootstrap_shards();
 }
 
@@ -101,9 +103,10 @@ bool Lane::is_node_partly_connected() {
   return context_.partly_connected_lane_count > 0;
 }
 
-void Lane::refuse_revoked_peers() {
-  endpoint_.set_admission_check([this](const PeerIdentity& identity) {
-    return check_not_revoked(map_holder_.get_map(), identity);
+void Lane::refuse_revoked_and_outdated_peers() {
+  endpoint_.set_admission_check([this](const Connection& connection) -> Status {
+    RETURN_IF_ERROR(check_not_revoked(map_holder_.get_map(), connection.get_peer_identity()));
+    return check_peer_version(map_holder_.get_map(), connection);
   });
 }
 

@@ -47,7 +47,7 @@ class Lane {
 
  private:
   bool is_node_partly_connected();
-  void refuse_revoked_peers();
+  void refuse_revoked_and_outdated_peers();
   void start_metadata_services();
   void start_data_services();
   Task<Result<FileSystemUsage>> get_usage();

@@ -12,6 +12,7 @@
 #include "server/memory_limiter.h"
 #include "server/nfs_supervisor.h"
 #include "server/node_agent.h"
+#include "server/peer_versions.h"
 #include "server/replica_import.h"
 
 namespace reelfs::server {
@@ -106,10 +107,18 @@ class AssembledNode final : public Node {
     if (!manifest) {
       CO_ASSIGN_OR_RETURN(manifest, co_await import_former_replicas(process, context_.options));
     }
-    if (!manifest) {
+    const bool is_joining = !manifest;
+    if (is_joining) {
       manifest = {.node = context_.options.node};
       CO_ASSIGN_OR_RETURN(manifest->map,
                           co_await fetch_map_from_seeds(process.get_network(), context_.options));
+    }
+    const bool has_older_format = manifest->map.feature_version < kOldestPeerFeatureVersion;
+    if (has_older_format) {
+      CO_RETURN_IF_ERROR(co_await check_older_nodes_are_stopped(process.get_network(),
+                                                                manifest->map, manifest->node));
+    }
+    if (is_joining || has_older_format) {
       CO_RETURN_IF_ERROR(co_await retry_while_disk_is_full(
           [&] { return store_manifest(process.get_data_disk(), *manifest); }));
     }

@@ -15,8 +15,8 @@ inline constexpr FeatureVersion kFeatureVersion1{1};
 inline constexpr FeatureVersion kFeatureVersion3{3};
 // The formats of release 0.5.0.
 inline constexpr FeatureVersion kFeatureVersion4{4};
-// The lowest version that a running peer may support. A map with a lower one is from a stopped
-// cluster, whose nodes use the formats of this version from their start.
+// The lowest version from which a cluster upgrades while it runs. With a lower one in the map, all
+// nodes restart together, and use the formats of this version at once.
 inline constexpr FeatureVersion kOldestPeerFeatureVersion = kFeatureVersion3;
 // The highest version that this program supports.
 inline constexpr FeatureVersion kNewestFeatureVersion = kFeatureVersion4;

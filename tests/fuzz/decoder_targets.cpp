@@ -194,8 +194,7 @@ bool run_cluster_map(std::string_view input) {
   static_cast<void>(server::check_membership(map, {.cluster_id = map.cluster_id}));
   REELFS_CHECK(server::store_manifest(disk, {.map = map}).has_value(), "cannot store the map");
   const auto manifest = server::load_manifest(disk, map.cluster_id, NodeId());
-  const bool is_supported =
-      map.feature_version >= kFeatureVersion1 && map.feature_version <= kNewestFeatureVersion;
+  const bool is_supported = map.feature_version <= kNewestFeatureVersion;
   REELFS_CHECK(manifest.has_value() == is_supported, "wrong outcome for feature_version={}",
                map.feature_version);
   REELFS_CHECK(!manifest || manifest->value().map == map, "the stored map differs");

@@ -5,5 +5,6 @@
 - **Fix:** `check_membership` refuses a newer feature version, so the node exits before it stores the map.
 - **Test:** `CheckMembershipTest.RefusesNewerFeatureVersion`.
 - **Remaining:** this protects only the next upgrade. The released program lacks the check, and `make test` has no old executable with which to show that.
+- **Second fix:** the upgraded nodes [refuse its connections](../../design/supported-upgrades.md).
 
 The same test found that the runbook's replacement at the same address cannot finish without a spare node. The runbook now names the alternative.

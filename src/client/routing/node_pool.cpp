@@ -49,7 +49,8 @@ void NodePool::set_directory(const NodeDirectory& directory) {
 void NodePool::refuse_revoked_nodes(std::vector<Revocation> revocations) {
   std::ranges::sort(revocations);
   const auto check_server = [revocations =
-                                 std::move(revocations)](const PeerIdentity& identity) -> Status {
+                                 std::move(revocations)](const Connection& connection) -> Status {
+    const PeerIdentity& identity = connection.get_peer_identity();
     if (!is_revoked(revocations, identity)) return {};
     return make_error(ErrorCode::kUnavailable, "the certificate of server '{}' is revoked",
                       identity.name);

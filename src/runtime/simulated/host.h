@@ -35,6 +35,9 @@ class SimulatedHost {
   SimulatedProcess& start_process(PeerRole role = PeerRole::kNode,
                                   const std::string& certificate_name = "");
   SimulatedProcess& start_process(PeerIdentity identity);
+  // The newest version that the host supports in its later connections.
+  void set_transport_version(TransportVersion version) { transport_version_ = version; }
+  [[nodiscard]] TransportVersion get_transport_version() const { return transport_version_; }
   // Returns nullptr if no process is alive.
   SimulatedProcess* get_process();
   // Returns the newest process, alive or not. Requires that one was started.
@@ -66,6 +69,7 @@ class SimulatedHost {
 
   SimulatedNetwork& network_;
   std::string name_;
+  TransportVersion transport_version_ = kNewestTransportVersion;
   SimulatedClock clock_;
   SimulatedDisk data_disk_;
   SimulatedDisk volatile_disk_;

@@ -31,6 +31,9 @@ class SimulatedSocket::Handle final : public Connection {
     socket_->is_paused_ = is_paused;
     socket_->schedule_delivery();
   }
+  [[nodiscard]] TransportVersion get_transport_version() const override {
+    return socket_->version_;
+  }
   [[nodiscard]] const PeerIdentity& get_peer_identity() const override {
     return socket_->peer_identity_;
   }
@@ -67,6 +70,8 @@ std::unique_ptr<Connection> SimulatedSocket::connect_to(SimulatedNetwork& networ
   server->peer_address_ = client_host.get_name() + ":0";
   server->address_ = address;
   server->lane_ = lane;
+  client->version_ = server->version_ =
+      std::min(client_host.get_transport_version(), server_host.get_transport_version());
   if (process.is_alive()) {
     process.add_socket(client);
     client->send_packet({PacketKind::kOpen});

@@ -67,6 +67,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   std::string address_;
   LaneIndex lane_;
   PeerIdentity peer_identity_;
+  TransportVersion version_ = kNewestTransportVersion;
   std::string peer_address_;
   std::optional<Connection::Handlers> handlers_;
 

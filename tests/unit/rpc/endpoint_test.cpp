@@ -323,7 +323,7 @@ CO_TEST_F(EndpointTest, ReplyReachesTheSenderUnlessItRefusesThePeer) {
   EXPECT_TRUE(server_->reply_path.try_send_message(CounterMessage()));
   EXPECT_TRUE(co_await wait_until([&] { return reply_count == 1; }, 5ms));
   endpoint_.set_admission_check(
-      [](const PeerIdentity&) -> Status { return make_error(ErrorCode::kUnauthenticated); });
+      [](const Connection&) -> Status { return make_error(ErrorCode::kUnauthenticated); });
   EXPECT_TRUE(server_->reply_path.try_send_message(CounterMessage()));
   EXPECT_FALSE(co_await wait_until([&] { return reply_count > 1; }, 5ms));
 }

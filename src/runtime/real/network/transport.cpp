@@ -32,6 +32,9 @@ class Transport::Handle final : public Connection {
     const bool was_paused = std::exchange(transport_->is_paused_, is_paused);
     if (was_paused && !is_paused) transport_->schedule_delivery();
   }
+  [[nodiscard]] TransportVersion get_transport_version() const override {
+    return transport_->version_;
+  }
   [[nodiscard]] const PeerIdentity& get_peer_identity() const override {
     return transport_->peer_identity_;
   }

@@ -41,6 +41,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
 
   EventLoop& loop_;
   PeerIdentity peer_identity_;
+  TransportVersion version_ = kNewestTransportVersion;
   std::deque<SplicedString> outgoing_frames_;
   size_t outgoing_byte_count_ = 0;
   std::deque<Bytes> incoming_frames_;

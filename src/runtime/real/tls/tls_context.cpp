@@ -9,19 +9,25 @@
 namespace reelfs {
 namespace {
 
-// Followed by the lane index in decimal.
-constexpr std::string_view kProtocolPrefix = "reelfs/1/lane/";
+// Newest first, because a server selects the first offer that it supports.
+constexpr std::array kTransportVersions = {kNewestTransportVersion, kOldestTransportVersion};
 
-Result<LaneIndex> parse_protocol_name(const unsigned char* data, size_t size) {
+// The lane index follows in decimal.
+std::string format_protocol_prefix(TransportVersion version) {
+  return fmt::format("reelfs/{}/lane/", version);
+}
+
+Result<ProtocolName> parse_protocol_name(const unsigned char* data, size_t size) {
   const std::string_view name(reinterpret_cast<const char*>(data), size);
-  if (name.starts_with(kProtocolPrefix)) {
+  for (const TransportVersion version : kTransportVersions) {
+    const std::string prefix = format_protocol_prefix(version);
+    if (!name.starts_with(prefix)) continue;
     LaneIndex lane;
-    const auto [end, error] =
-        std::from_chars(name.begin() + kProtocolPrefix.size(), name.end(), lane.value);
-    if (error == std::errc() && end == name.end()) return lane;
+    const auto [end, error] = std::from_chars(name.begin() + prefix.size(), name.end(), lane.value);
+    if (error == std::errc() && end == name.end()) return ProtocolName{version, lane};
   }
   return make_error(ErrorCode::kNotSupported, "the peer does not use the protocol {}<index>",
-                    kProtocolPrefix);
+                    format_protocol_prefix(kNewestTransportVersion));
 }
 
 // OpenSSL has checked that `offers` is a sequence of names, each preceded by a length byte.
@@ -90,8 +96,11 @@ std::unique_ptr<TlsSession> TlsContext::create_session() const {
 
 std::unique_ptr<TlsSession> TlsContext::create_client_session(LaneIndex lane) const {
   std::unique_ptr<TlsSession> session = create_session();
-  const std::string name = fmt::format("{}{}", kProtocolPrefix, lane);
-  const std::string offers = static_cast<char>(name.size()) + name;
+  std::string offers;
+  for (const TransportVersion version : kTransportVersions) {
+    const std::string name = fmt::format("{}{}", format_protocol_prefix(version), lane);
+    offers += static_cast<char>(name.size()) + name;
+  }
   SSL_set_alpn_protos(session->ssl.get(), reinterpret_cast<const unsigned char*>(offers.data()),
                       offers.size());
   SSL_set_connect_state(session->ssl.get());
@@ -104,7 +113,7 @@ std::unique_ptr<TlsSession> TlsContext::create_server_session() const {
   return session;
 }
 
-Result<LaneIndex> get_negotiated_lane(const SSL& session) {
+Result<ProtocolName> get_negotiated_protocol(const SSL& session) {
   const unsigned char* name = nullptr;
   unsigned int size = 0;
   SSL_get0_alpn_selected(&session, &name, &size);

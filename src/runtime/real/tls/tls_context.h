@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/network.h"
 #include "runtime/real/tls/credentials.h"
 #include "runtime/real/tls/openssl_support.h"
 
@@ -32,7 +33,12 @@ class TlsContext {
   PeerIdentity own_identity_;
 };
 
-// Returns the lane that the completed handshake of `session` named.
-Result<LaneIndex> get_negotiated_lane(const SSL& session);
+struct ProtocolName {
+  TransportVersion version;
+  LaneIndex lane;
+};
+
+// Requires that the handshake of `session` is complete.
+Result<ProtocolName> get_negotiated_protocol(const SSL& session);
 
 }  // namespace reelfs

@@ -37,7 +37,9 @@ Task<Status> run_handshake(AuthenticatedSocket& socket, SocketWaiter& waiter) {
       co_return make_handshake_error(*session);
     }
   }
-  CO_ASSIGN_OR_RETURN(socket.lane, get_negotiated_lane(*session));
+  CO_ASSIGN_OR_RETURN(const ProtocolName protocol, get_negotiated_protocol(*session));
+  socket.version = protocol.version;
+  socket.lane = protocol.lane;
   CO_ASSIGN_OR_RETURN(socket.peer_identity,
                       read_certificate_identity(*SSL_get0_peer_certificate(session)));
   co_return Status();

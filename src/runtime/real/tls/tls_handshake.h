@@ -17,6 +17,7 @@ struct AuthenticatedSocket {
   FileDescriptor descriptor;
   std::unique_ptr<TlsSession> session;
   PeerIdentity peer_identity;
+  TransportVersion version;
   LaneIndex lane;
 };
 

@@ -67,6 +67,7 @@ void TlsTransport::attach_socket(AuthenticatedSocket socket) {
   static const BIO_METHOD* const kBioMethod = create_bio_method();
   descriptor_ = std::move(socket.descriptor);
   session_ = std::move(socket.session);
+  version_ = socket.version;
   peer_identity_ = std::move(socket.peer_identity);
   if (Status status = check_peer(); !status) {
     close_with_error(std::move(status.error()));

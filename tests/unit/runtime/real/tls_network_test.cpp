@@ -322,7 +322,27 @@ TEST_P(TransportTest, OversizedFrameClosesTheConnection) {
   EXPECT_THAT(sender_.wait_for_close(sending_end_).message, testing::HasSubstr("the limit is"));
 }
 
-// The peer is a blocking OpenSSL session that, like release 0.2.0, starts no key update.
+TEST_F(TlsNetworkTest, HandshakeSelectsTheHighestCommonTransportVersion) {
+  const TlsContext context = *TlsContext::create(issue_for_role(PeerRole::kNode));
+  size_t connection_count = 0;
+  for (const TransportVersion version : {kOldestTransportVersion, kNewestTransportVersion}) {
+    const auto session = context.create_client_session(kListeningLane);
+    if (version == kOldestTransportVersion) {
+      const std::string name = fmt::format("reelfs/1/lane/{}", kListeningLane);
+      const std::string offer = static_cast<char>(name.size()) + name;
+      SSL_set_alpn_protos(session->ssl.get(), reinterpret_cast<const unsigned char*>(offer.data()),
+                          offer.size());
+    }
+    const FileDescriptor socket = *start_connecting(*resolve_address(address_));
+    fcntl(socket.get_value(), F_SETFL, 0);
+    SSL_set_fd(session->ssl.get(), socket.get_value());
+    ASSERT_EQ(SSL_do_handshake(session->ssl.get()), 1);
+    const RecordedConnection& end = server_.wait_for_end(connection_count++);
+    server_.run_function([&] { EXPECT_EQ(end.connection->get_transport_version(), version); });
+  }
+}
+
+// The peer is a blocking OpenSSL session that starts no key update.
 class KeyUpdateTest : public TlsNetworkTest {
  protected:
   KeyUpdateTest() {
