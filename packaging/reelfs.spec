@@ -28,6 +28,7 @@ systemd unit and Prometheus alert rules. No service is enabled on installation.
 /usr/lib/reelfs
 /usr/lib/systemd/system/*
 /usr/sbin/mount.reelfs
+/usr/sbin/mount.fuse.reelfs
 /usr/share/doc/reelfs
 %license /usr/share/licenses/reelfs
 /usr/share/man/man*/*

@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "cli/command_line.h"
+#include "runtime/real/named_thread.h"
 
 // Read by jemalloc. A lane allocates and frees in batches of hundreds of requests, which overflow
 // thread caches of the default size. By default, the pages of a freed 8 MiB upload would be
@@ -52,5 +53,6 @@ void open_missing_standard_streams() {
 int main(int argument_count, char** arguments) {
   open_missing_standard_streams();
   enable_crash_traces(arguments[0]);
+  reelfs::install_thread_failure_handler();
   return reelfs::cli::run_command_line(argument_count, arguments);
 }

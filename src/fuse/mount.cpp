@@ -1,6 +1,5 @@
 #include "fuse/mount.h"
 
-#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
@@ -8,11 +7,11 @@
 #include <sys/sysmacros.h>
 
 #include <csignal>
-#include <filesystem>
 #include <fstream>
 
 #include "fuse/daemon.h"
 #include "fuse/kernel/connection_watchdog.h"
+#include "fuse/mount_point.h"
 #include "fuse/nodes/node_eviction.h"
 #include "fuse/operations/dispatch.h"
 #include "fuse/operations/write_operations.h"
@@ -152,37 +151,11 @@ Status serve_mount(const MountOptions& options, const ProcessFactory& create_pro
   return start_status ? stop_status : start_status;
 }
 
-bool is_reelfs_mount_point(const std::filesystem::path& path) {
-  const std::optional<dev_t> device = find_device_number(AT_FDCWD, path);
-  if (!device || device == find_device_number(AT_FDCWD, path.parent_path())) return false;
-  const std::string device_field = fmt::format(" {}:{} /", major(*device), minor(*device));
-  std::ifstream mount_table("/proc/self/mountinfo");
-  for (std::string line; std::getline(mount_table, line);) {
-    if (absl::StrContains(line, device_field)) return absl::StrContains(line, " - fuse.reelfs ");
-  }
-  return false;
-}
-
-Result<std::string> resolve_mount_point(const std::string& mount_point) {
-  std::error_code error;
-  const std::filesystem::path path = std::filesystem::canonical(mount_point, error);
-  if (error) return make_system_error("use the mount point", mount_point, error.value());
-  // This includes the mount of a killed daemon, which fails the next check with ENOTCONN.
-  if (is_reelfs_mount_point(path)) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "reelfs is already mounted at {}; unmount it first", mount_point);
-  }
-  if (!std::filesystem::is_directory(path, error)) {
-    return make_system_error("use the mount point", mount_point, error ? error.value() : ENOTDIR);
-  }
-  return path.string();
-}
-
 }  // namespace
 
 Status run_mount(const MountOptions& options, const ProcessFactory& create_process) {
   MountOptions resolved_options = options;
-  ASSIGN_OR_RETURN(resolved_options.mount_point, resolve_mount_point(options.mount_point));
+  ASSIGN_OR_RETURN(resolved_options.mount_point, prepare_mount_point(options.mount_point));
   if (options.runs_in_foreground) return serve_mount(resolved_options, create_process, [] {});
   return start_daemon([&](const std::function<void()>& report_ready) {
     return serve_mount(resolved_options, create_process, report_ready);

@@ -114,8 +114,6 @@ void DataDiskSet::publish_stores() {
 }
 
 Task<> DataDiskSet::erase_index(DiskId disk) {
-  if (erasure_pool_ == nullptr)
-    erasure_pool_ = &context_.process.create_worker_pool("index-erase", 1);
   const auto erase_rows = [&context = context_, disk]() -> Status {
     ASSIGN_OR_RETURN(storage::KeyValueStore* const store, context.open_index_store());
     return storage::PrefixedStore(*store, make_index_prefix(disk)).erase_all_rows();
@@ -123,7 +121,7 @@ Task<> DataDiskSet::erase_index(DiskId disk) {
   while (true) {
     co_await sleep_for(kIndexErasureRetryDelay);
     if (context_.open_data_disks.contains(disk)) continue;
-    if (co_await run_blocking(*erasure_pool_, erase_rows)) co_return;
+    if (co_await run_blocking(erasure_pool_, erase_rows)) co_return;
   }
 }
 

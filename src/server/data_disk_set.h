@@ -31,7 +31,7 @@ class DataDiskSet {
   // A path that is no longer configured keeps its element.
   std::list<DataDisk> disks_;
   std::set<DiskId> removed_disks_;
-  WorkerPool* erasure_pool_ = nullptr;
+  WorkerPool& erasure_pool_ = context_.process.create_worker_pool("index-erase", 1);
   TaskScope tasks_;
 };
 

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <regex>
 
 #include "cli/commands/commands.h"
 #include "cli/config/client_config.h"
@@ -35,6 +36,12 @@ std::string escape_mount_option(const std::string& text) {
   return escaped_text;
 }
 
+// Returns an empty string for an SELinux option. A label with a comma needs double quotes.
+std::string describe_invalid_context(const std::string& flag) {
+  const std::regex pattern(R"re((fs|def|root)?context=([\w:.-]+|"[\w:.,-]+"))re");
+  return std::regex_match(flag, pattern) ? "" : flag + " is not of the form context=LABEL";
+}
+
 Status mount_file_system(MountArguments arguments) {
   ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(arguments.config_path));
   arguments.options.client = config.client;
@@ -42,6 +49,7 @@ Status mount_file_system(MountArguments arguments) {
   if (config.client.name.empty()) {
     arguments.options.client.name = make_default_client_name(arguments.options.mount_point);
   }
+  for (std::string& flag : arguments.options.kernel_flags) flag = escape_mount_option(flag);
   if (!arguments.source.empty()) {
     arguments.options.kernel_flags.push_back("fsname=" + escape_mount_option(arguments.source));
   }
@@ -63,7 +71,8 @@ void add_mount_command(CLI::App& app) {
       ->check(create_address_validator());
   command.add_option("--flag", arguments->options.kernel_flags, "A mount flag; repeat it for each")
       ->allow_extra_args(false)
-      ->check(CLI::IsMember({"ro", "rw", "exec", "noexec", "suid", "nosuid", "dev", "nodev"}));
+      ->check(CLI::IsMember({"ro", "rw", "exec", "noexec", "suid", "nosuid", "dev", "nodev"}) |
+              CLI::Validator(describe_invalid_context, "[fs|def|root]context=LABEL"));
   command.add_option("--source", arguments->source, "The source that the mount table shows");
   command.add_flag("--foreground", arguments->options.runs_in_foreground,
                    "Return after the unmount, and log to standard error");

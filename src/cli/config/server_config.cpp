@@ -7,11 +7,23 @@
 #include "cli/config/common_keys.h"
 #include "cli/local_files.h"
 #include "controller/placement/initial_map.h"
+#include "runtime/real/named_thread.h"
 #include "runtime/real/network/tcp_record_network.h"
 #include "storage/rocksdb_store.h"
 
 namespace reelfs::cli {
 namespace {
+
+// RocksDB throws if it cannot start a thread, and aborts if its stack is then unwound. A new thread
+// has no catch clause, so the exception reaches install_thread_failure_handler without unwinding.
+Result<std::unique_ptr<storage::KeyValueStore>> open_store_on_new_thread(
+    const std::string& directory, size_t cache_bytes, size_t table_bytes, DiskMonitor* monitor) {
+  Result<std::unique_ptr<storage::KeyValueStore>> store;
+  start_named_thread("rocksdb", [&] {
+    store = storage::open_rocksdb_store(directory, cache_bytes, table_bytes, monitor);
+  }).join();
+  return store;
+}
 
 constexpr int64_t kMinimumCacheMebibytes = 16;
 constexpr int64_t kMinimumReserveMebibytes = 32;
@@ -128,7 +140,7 @@ void read_store_options(ConfigReader& reader, ServerConfig& config) {
   config.node.open_store = [directory = config.process.data_directory / server::kStoreDirectory,
                             cache_bytes = config.node.cache_bytes,
                             table_bytes](DiskMonitor& monitor) {
-    return storage::open_rocksdb_store(directory, cache_bytes, table_bytes, &monitor);
+    return open_store_on_new_thread(directory, cache_bytes, table_bytes, &monitor);
   };
   // A lookup that misses this cache still costs far less than the hard disk's seek.
   constexpr size_t kIndexCacheDivisor = 8;
@@ -136,12 +148,12 @@ void read_store_options(ConfigReader& reader, ServerConfig& config) {
                                       config.process.data_directory / server::kIndexDirectory,
                                   cache_bytes = config.node.cache_bytes / kIndexCacheDivisor,
                                   table_bytes](DiskMonitor& monitor) {
-    return storage::open_rocksdb_store(directory, cache_bytes, table_bytes, &monitor);
+    return open_store_on_new_thread(directory, cache_bytes, table_bytes, &monitor);
   };
   config.node.open_former_store = [](const std::filesystem::path& data_disk, Disk& disk) {
-    return storage::open_rocksdb_store(data_disk / server::kStoreDirectory,
-                                       kMinimumCacheMebibytes << 20, storage::kDefaultTableBytes,
-                                       &disk.get_monitor());
+    return open_store_on_new_thread(data_disk / server::kStoreDirectory,
+                                    kMinimumCacheMebibytes << 20, storage::kDefaultTableBytes,
+                                    &disk.get_monitor());
   };
 }
 

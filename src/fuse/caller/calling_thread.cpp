@@ -8,7 +8,8 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include <atomic>
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -20,6 +21,7 @@
 #include "fuse/caller/system_call.h"
 #include "fuse/caller/thread_file_reader.h"
 #include "fuse/kernel/kernel_version.h"
+#include "runtime/real/named_thread.h"
 #include "runtime/wait_list.h"
 
 namespace reelfs::fuse {
@@ -30,9 +32,6 @@ constexpr int kMaximumInspectionCount = 1000;
 constexpr Duration kInspectionDelayIncrement = 2us;
 constexpr Duration kProgressCpuTime = 1ms;
 constexpr Duration kProgressPollInterval = 200us;
-constexpr Duration kReaderPollInterval = 200us;
-// A page fault can block a reader for a few polls.
-constexpr int kBlockedReaderPollCount = 10;
 
 std::string format_thread_path(pid_t thread_id, std::string_view name) {
   return fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
@@ -97,10 +96,10 @@ bool is_proc_of_own_namespace() {
   return status.is_open();
 }
 
-// Before Linux 5.7, the file `syscall` needs a mutex that execve holds during its path walk.
+// Before Linux 5.7, the files `syscall` and `stack` need a mutex that execve holds during its path
+// walk.
 bool does_execve_block_inspection() { return is_kernel_older_than("5.7"); }
 
-// The file `stack` needs the same mutex.
 bool is_preempted_in_user_mode(pid_t thread_id) {
   if (does_execve_block_inspection()) return false;
   std::string frames;
@@ -114,9 +113,10 @@ bool poll_user_mode_check(pid_t thread_id, std::future<bool>& check) {
   if (check.valid()) return check.wait_for(0s) == std::future_status::ready && check.get();
   std::packaged_task task([thread_id] { return is_preempted_in_user_mode(thread_id); });
   check = task.get_future();
-  try {
-    std::thread(std::move(task)).detach();
-  } catch (const std::system_error&) {
+  if (std::thread thread = try_start_named_thread("stack-read", std::move(task));
+      thread.joinable()) {
+    thread.detach();
+  } else {
     check = {};
   }
   return false;
@@ -137,7 +137,10 @@ bool is_thread_hidden(pid_t thread_id) {
 bool is_waiting_for_page(pid_t thread_id) {
   std::string function;
   open_thread_file(thread_id, "wchan") >> function;
-  return function.starts_with("folio_wait_bit") || function.starts_with("wait_on_page_bit");
+  // A kernel that inlines the wait shows the function that locks the page.
+  return std::ranges::any_of(
+      std::array{"folio_wait_bit", "wait_on_page_bit", "__folio_lock", "__lock_page"},
+      [&](const char* prefix) { return function.starts_with(prefix); });
 }
 
 bool has_search_capability(pid_t thread_id) {
@@ -145,39 +148,11 @@ bool has_search_capability(pid_t thread_id) {
           (CAP_TO_MASK(CAP_DAC_OVERRIDE) | CAP_TO_MASK(CAP_DAC_READ_SEARCH))) != 0;
 }
 
-Task<std::string> read_line_unless_blocked(std::string path) {
-  const auto reader_id = std::make_shared<std::atomic<pid_t>>(0);
-  std::packaged_task read_line([path = std::move(path), reader_id] {
-    std::ifstream file(path);
-    *reader_id = gettid();
-    std::string line;
-    std::getline(file, line);
-    return line;
-  });
-  std::future<std::string> line = read_line.get_future();
-  // Blocked readers would exhaust a pool.
-  std::thread(std::move(read_line)).detach();
-  for (int blocked_poll_count = 0; blocked_poll_count < kBlockedReaderPollCount;) {
-    if (line.wait_for(kReaderPollInterval) == std::future_status::ready) co_return line.get();
-    const std::string state = read_status_field(*reader_id, "State:\t");
-    const bool is_blocked = state.starts_with('D') || state.starts_with('S');
-    blocked_poll_count = is_blocked ? blocked_poll_count + 1 : 0;
-    co_await sleep_for(kReaderPollInterval);
-  }
-  co_return std::string();
-}
-
 Task<std::string> read_system_call(pid_t thread_id) {
-  thread_local ThreadFileReader system_call_files("syscall");
-  static const bool kMayBlock = does_execve_block_inspection();
+  thread_local ThreadFileReader system_call_files("syscall", does_execve_block_inspection());
   for (int inspection_count = 0; inspection_count < kMaximumInspectionCount; ++inspection_count) {
-    std::string description;
-    if (kMayBlock && is_thread_visible(thread_id)) {
-      description = co_await read_line_unless_blocked(format_thread_path(thread_id, "syscall"));
-    } else {
-      const std::string_view text = system_call_files.read_file(thread_id);
-      description = text.substr(0, text.find('\n'));
-    }
+    const std::string_view text = system_call_files.read_file(thread_id);
+    std::string description(text.substr(0, text.find('\n')));
     if (may_be_32_bit_call(description) &&
         KernelStack(read_kernel_stack(thread_id)).is_32_bit_call())
       co_return "int80 " + description;
@@ -188,7 +163,7 @@ Task<std::string> read_system_call(pid_t thread_id) {
 }
 
 std::string read_kernel_stack(pid_t thread_id) {
-  thread_local ThreadFileReader stack_files("stack");
+  thread_local ThreadFileReader stack_files("stack", does_execve_block_inspection());
   return std::string(stack_files.read_file(thread_id));
 }
 

@@ -25,18 +25,14 @@ namespace reelfs::fuse {
 // True if the thread is known to have CAP_DAC_OVERRIDE or CAP_DAC_READ_SEARCH.
 [[nodiscard]] bool has_search_capability(pid_t thread_id);
 
-// Reads the first line of `path` on a new thread. Returns an empty string if the read blocks.
-Task<std::string> read_line_unless_blocked(std::string path);
-
 // Returns the text of /proc/<thread_id>/syscall once the thread is blocked. Returns an empty string
 // if the thread cannot be inspected.
 Task<std::string> read_system_call(pid_t thread_id);
 
-// Returns the text of /proc/<thread_id>/stack, which only root may read. It needs the same lock as
-// read_system_call, which must have succeeded during the thread's current request.
+// Returns the text of /proc/<thread_id>/stack, which only root may read, or an empty string. It is
+// incomplete unless read_system_call has succeeded during the thread's current request.
 std::string read_kernel_stack(pid_t thread_id);
-// Like read_kernel_stack, but first waits until the thread sleeps. Until then its stack is
-// incomplete.
+// Like read_kernel_stack, but first waits until the thread sleeps.
 Task<std::string> read_sleeping_stack(pid_t thread_id);
 
 // False if any mount of the file system `device` in the thread's mount namespace has the option

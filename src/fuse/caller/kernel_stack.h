@@ -26,8 +26,12 @@ class KernelStack {
     return is_permission_check() && (is_path_walk() || absl::StrContains(frames_, "chdir+") ||
                                      absl::StrContains(frames_, "sys_chroot+"));
   }
+  // fuse_getattr can end in a tail call, which leaves only the function that sends the request.
   [[nodiscard]] bool is_getattr_outside_walk() const {
-    return (is_permission_check() || absl::StrContains(frames_, " fuse_getattr+")) &&
+    return (is_permission_check() || absl::StrContains(frames_, " fuse_getattr+") ||
+            absl::StrContains(frames_, " fuse_do_getattr") ||
+            absl::StrContains(frames_, " fuse_do_statx") ||
+            absl::StrContains(frames_, " fuse_update_get_attr")) &&
            !is_path_walk();
   }
   [[nodiscard]] bool is_in_overlay() const { return absl::StrContains(frames_, " ovl_"); }

@@ -1,6 +1,5 @@
 #include "fuse/caller/own_thread.h"
 
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <filesystem>
@@ -15,11 +14,18 @@ pid_t read_own_proc_thread_id() {
   return error ? 0 : std::stoi(path.filename());
 }
 
-std::optional<bool> is_own_thread_blocked(pid_t proc_thread_id) {
+std::optional<char> read_own_thread_state(pid_t proc_thread_id) {
   std::string fields;
   std::getline(std::ifstream(fmt::format("/proc/self/task/{}/stat", proc_thread_id)), fields);
-  if (fields.empty()) return std::nullopt;
-  return absl::StrContains(fields, ") D ");
+  const size_t name_end = fields.rfind(") ");
+  if (name_end == std::string::npos) return std::nullopt;
+  return fields[name_end + 2];
+}
+
+std::optional<bool> is_own_thread_blocked(pid_t proc_thread_id) {
+  const std::optional<char> state = read_own_thread_state(proc_thread_id);
+  if (!state) return std::nullopt;
+  return *state == 'D';
 }
 
 }  // namespace reelfs::fuse

@@ -17,6 +17,7 @@
 
 #include "fuse/mount_state.h"
 #include "runtime/real/file_descriptor.h"
+#include "runtime/real/named_thread.h"
 #include "runtime/real/real_event_loop.h"
 
 namespace reelfs::fuse {
@@ -51,21 +52,11 @@ void convert_tmpfile_to_create(char* request) {
   std::memcpy(request, &header, sizeof(header));
 }
 
-// Returns a thread that is not joinable if a limit on tasks or memory has been reached.
-std::thread try_start_thread(std::function<void()> function) {
-  try {
-    return std::thread(std::move(function));
-  } catch (const std::system_error& error) {
-    spdlog::warn("cannot start a thread for a call on the mount: {}", error.what());
-    return {};
-  }
-}
-
 // For calls that wait for this daemon's replies. A thread that shared the device's descriptor would
 // keep a killed daemon from closing it, and wait for ever. Without a thread, `function` is not
 // called.
 void run_without_descriptors(absl::FunctionRef<void()> function) {
-  std::thread thread = try_start_thread([function] {
+  std::thread thread = try_start_named_thread("own-call", [function] {
     // CLOSE_RANGE_UNSHARE would need Linux 5.9.
     if (unshare(CLONE_FILES) == 0) closefrom(0);
     function();
@@ -204,7 +195,7 @@ Task<int> KernelConnection::call_own_mount(std::function<int()> function) {
     std::thread thread;
   };
   const auto call = std::make_shared<Call>(Call{std::move(function)});
-  call->thread = try_start_thread([this, call, &loop = get_loop()] {
+  call->thread = try_start_named_thread("own-call", [this, call, &loop = get_loop()] {
     int result = EAGAIN;
     run_without_descriptors([&] { result = call->function(); });
     loop.post_from_any_thread([this, call, result] {

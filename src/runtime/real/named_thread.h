@@ -1,7 +1,5 @@
 #pragma once
 
-#include <pthread.h>
-
 #include <string>
 #include <thread>
 
@@ -9,13 +7,12 @@
 
 namespace reelfs {
 
-// Starts a thread whose `name`, truncated to the kernel's limit, appears in top, perf and gdb.
-inline std::thread start_named_thread(const std::string& name, Callback body) {
-  constexpr size_t kMaximumNameLength = 15;
-  return std::thread([name = name.substr(0, kMaximumNameLength), body = std::move(body)]() mutable {
-    pthread_setname_np(pthread_self(), name.c_str());
-    body();
-  });
-}
+// Starts a thread whose `name`, truncated to the kernel's limit, appears in top, perf and gdb. At a
+// limit on tasks or memory, it logs a warning and returns a thread that is not joinable.
+std::thread try_start_named_thread(const std::string& name, Callback body);
+// For the threads that a process needs from its start. Exits the process at such a limit.
+std::thread start_named_thread(const std::string& name, Callback body);
+// Makes the process exit in the same way, and not abort, if a library cannot start a thread.
+void install_thread_failure_handler();
 
 }  // namespace reelfs

@@ -10,24 +10,41 @@ ThreadPool::ThreadPool(std::string name, size_t thread_count, std::optional<Dura
     : name_(std::move(name)), idle_timeout_(idle_timeout), threads_(thread_count) {
   const std::scoped_lock lock(mutex_);
   for (size_t index = 0; index < thread_count; ++index) {
-    unused_thread_indexes_.push_back(index);
-    if (!idle_timeout) start_thread();
+    if (idle_timeout) {
+      unused_thread_indexes_.push_back(index);
+    } else {
+      threads_[index] = start_named_thread(name_, [this, index] { run_jobs(index); });
+    }
   }
 }
 
-void ThreadPool::start_thread() {
-  const size_t index = unused_thread_indexes_.back();
-  unused_thread_indexes_.pop_back();
-  if (threads_[index].joinable()) threads_[index].join();
-  threads_[index] = start_named_thread(name_, [this, index] { run_jobs(index); });
+void ThreadPool::start_needed_threads(size_t maximum_count) {
+  constexpr Duration kStartRetryDelay = 20ms;
+  for (size_t count = 0; count < maximum_count && jobs_.size() > waiting_thread_count_ + count &&
+                         !unused_thread_indexes_.empty() && !is_stopping_;
+       ++count) {
+    const size_t index = unused_thread_indexes_.back();
+    if (threads_[index].joinable()) threads_[index].join();
+    threads_[index] = try_start_named_thread(name_, [this, index] { run_jobs(index); });
+    if (threads_[index].joinable()) {
+      unused_thread_indexes_.pop_back();
+      continue;
+    }
+    if (std::exchange(is_start_retry_scheduled_, true)) return;
+    get_loop().start_timer(kStartRetryDelay, [this] {
+      const std::scoped_lock lock(mutex_);
+      is_start_retry_scheduled_ = false;
+      start_needed_threads(jobs_.size());
+    });
+    return;
+  }
 }
 
 void ThreadPool::submit_work(Callback work, Callback completion) {
   {
     const std::scoped_lock lock(mutex_);
     jobs_.push_back({std::move(work), std::move(completion), current_event_loop});
-    if (jobs_.size() > waiting_thread_count_ && !unused_thread_indexes_.empty() && !is_stopping_)
-      start_thread();
+    start_needed_threads(1);
   }
   state_changed_.notify_one();
 }

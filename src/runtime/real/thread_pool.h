@@ -15,7 +15,7 @@ namespace reelfs {
 class ThreadPool final : public WorkerPool {
  public:
   // With `idle_timeout`, a thread starts when there is work for it, and ends after that time
-  // without work.
+  // without work. Work waits while no thread can start.
   ThreadPool(std::string name, size_t thread_count,
              std::optional<Duration> idle_timeout = std::nullopt);
   ~ThreadPool() override { stop_threads(); }
@@ -34,7 +34,7 @@ class ThreadPool final : public WorkerPool {
   };
 
   // Requires mutex_.
-  void start_thread();
+  void start_needed_threads(size_t maximum_count);
   // Returns nullopt when the thread has to end.
   std::optional<Job> wait_for_job(size_t thread_index);
   void run_jobs(size_t thread_index);
@@ -45,6 +45,7 @@ class ThreadPool final : public WorkerPool {
   std::condition_variable state_changed_;
   std::deque<Job> jobs_;
   bool is_stopping_ = false;
+  bool is_start_retry_scheduled_ = false;
   size_t waiting_thread_count_ = 0;
   // The elements of threads_ that have not started, or have ended.
   std::vector<size_t> unused_thread_indexes_;
