@@ -35,6 +35,9 @@ a shard before it has the new one can still leave an unknown link. `fsck` report
 
 The scan rewrites the row of each inode from before 0.4.0, which an existing snapshot then keeps. It waits while the cluster is full. Its duration at scale was not measured.
 
+A forced recovery can return one shard's inodes to their state before the scan, while the map and the cursors of their directories' shards say that it is complete. So each cursor has the map's `recovery_nonce`,
+and every recovery without lost shards repeats the scan. That costs one listing of all directories. Clearing `has_link_directories` was rejected: new NFS mounts would get a handle per export meanwhile.
+
 ## fsck
 
 A directory per inode would take 8 bytes beside the present 2. Instead each inode has a 16-bit sum of hashes, from which its entries are subtracted. That misses one wrong field in 32,768.

@@ -360,19 +360,29 @@ Task<> Leader::raise_feature_version() {
 }
 
 // A shard leader with a map of feature version 3 still changes links without recording them.
+// A forced recovery can return inodes to their state before the scan, so it repeats the scan.
 Task<> Leader::complete_link_directories() {
   while (get_map().feature_version < kFeatureVersion4) co_await map_changed_.wait();
-  if (get_map().has_link_directories) co_return;
+  while (get_map().has_link_directories && get_map().recovery_nonce == 0)
+    co_await map_changed_.wait();
   const auto has_older_map = [this, version = get_map().version](const NodeRecord& node) {
     return has_recent_report(node) && node.status->map_version < version;
   };
   while (!has_awaited_node_reports() || std::ranges::any_of(nodes_, has_older_map))
     co_await sleep_for(options_.report_interval);
-  co_await backfill_link_directories(router_);
-  static_cast<void>(co_await change_map([](ClusterMap& map) {
-    map.has_link_directories = true;
-    return Status();
-  }));
+  while (true) {
+    const uint64_t recovery_nonce = get_map().recovery_nonce;
+    // The scan cannot finish without every shard.
+    if (!get_map().has_link_directories || get_map().lost_shards.empty())
+      co_await backfill_link_directories(router_, recovery_nonce);
+    if (!get_map().has_link_directories) {
+      static_cast<void>(co_await change_map([](ClusterMap& map) {
+        map.has_link_directories = true;
+        return Status();
+      }));
+    }
+    while (get_map().recovery_nonce == recovery_nonce) co_await map_changed_.wait();
+  }
 }
 
 bool Leader::has_awaited_node_reports() const {

@@ -21,6 +21,8 @@ constexpr Duration kBackfillRequestDuration = 200ms;
 struct BackfillCursor {
   InodeId directory;
   DirectoryCookie cookie;
+  uint64_t recovery_nonce = 0;
+  bool is_complete = false;
 };
 
 // Returns the lowest directory from `first_inode` on whose home is `shard`.
@@ -76,21 +78,27 @@ Task<Result<BackfillCursor>> backfill_page(ShardLeader& leader, BackfillCursor c
     CO_RETURN_IF_ERROR(
         co_await record_shard_links(leader, cursor.directory, shard, std::move(entries)));
   }
+  record_coverage("metadata.link_page_scanned");
   cursor.cookie = page->next_cookie;
   co_return get_hash_after(cursor.cookie) == kNameHashEnd ? next_directory : cursor;
 }
 
 }  // namespace
 
-Task<Result<bool>> backfill_links(ShardLeader& leader, BackfillLinksRequest /*request*/) {
+Task<Result<bool>> backfill_links(ShardLeader& leader, BackfillLinksRequest request) {
   const Key cursor_key(Table::kLinkBackfill);
   const TimePoint end_time = get_loop().get_time() + kBackfillRequestDuration;
   std::optional<BackfillCursor> reached_cursor;
   // Stores reached_cursor, and returns the start of the next page.
   const auto advance_cursor = [&](storage::View& view) -> Result<std::optional<BackfillCursor>> {
-    if (reached_cursor) view.put_row(cursor_key, *reached_cursor);
-    const auto cursor = view.get_row<BackfillCursor>(cursor_key).value_or(BackfillCursor());
+    auto cursor = view.get_row<BackfillCursor>(cursor_key).value_or(BackfillCursor());
+    if (cursor.recovery_nonce != request.recovery_nonce) cursor = {};
+    if (cursor.is_complete) return std::nullopt;
+    cursor = reached_cursor.value_or(cursor);
     const auto directory = find_next_directory(view, leader.get_shard_id(), cursor.directory);
+    cursor.recovery_nonce = request.recovery_nonce;
+    cursor.is_complete = !directory;
+    if (reached_cursor || cursor.is_complete) view.put_row(cursor_key, cursor);
     if (!directory) return std::nullopt;
     return *directory == cursor.directory ? cursor : BackfillCursor{*directory};
   };

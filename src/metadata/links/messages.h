@@ -48,6 +48,9 @@ struct FindUnrecordedLinksRequest {
 struct BackfillLinksRequest {
   static constexpr MethodId kMethod{622};
   using Response = bool;
+
+  // ClusterMap::recovery_nonce. Another value restarts the scan.
+  uint64_t recovery_nonce = 0;
 };
 
 }  // namespace reelfs::metadata

@@ -3,6 +3,7 @@
 
 #include "admin/maintenance.h"
 #include "admin/snapshots.h"
+#include "controller/requests.h"
 #include "metadata/links/link_rows.h"
 #include "server/requests.h"
 #include "support/cluster_test.h"
@@ -165,6 +166,21 @@ TEST_P(LinkDirectoryTest, ForcedRecoveryRepeatsTheDiscardedPartOfTheScan) {
         is_ok(simulator_.run_task(admin::recover_shard(cluster_->get_admin_connection(), plan))));
   ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
   ASSERT_TRUE(wait_for_backfill());
+  expect_recorded_links();
+}
+
+// The controller and a directory's shard may keep their state while an inode's shard loses its.
+TEST_P(LinkDirectoryTest, AnnouncedRecoveryRepeatsACompletedScan) {
+  ASSERT_TRUE(is_ok(run_client(change_links(40))));
+  cluster_->start_node(kLastNode);
+  ASSERT_TRUE(wait_for_backfill());
+  const auto count_pages = [this] {
+    return simulator_.get_hooks().get_coverage_count("metadata.link_page_scanned");
+  };
+  const uint64_t expected_count = count_pages() + directories_.size() + 1;
+  ASSERT_TRUE(is_ok(simulator_.run_task(cluster_->get_admin_connection().get_router().call_leader(
+      kControllerShard, controller::AnnounceRecoveryRequest()))));
+  ASSERT_TRUE(simulator_.run_until([&] { return count_pages() >= expected_count; }, 1min));
   expect_recorded_links();
 }
 
