@@ -17,6 +17,7 @@ struct FindDirectoryNameResponse {
 // Searches the parent of the directory `inode` for its name. Like getcwd, it checks no permission.
 // Fails with kStaleInode if the directory has been removed or its parent is outside the export, and
 // with kNotFound if it moves during the search. Requires feature version 4.
+// A squashed client of the whole tree gets kAccessDenied, because it can name any inode.
 struct FindDirectoryNameRequest {
   static constexpr MethodId kMethod{361};
   using Response = FindDirectoryNameResponse;

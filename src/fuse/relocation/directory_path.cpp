@@ -45,6 +45,21 @@ Task<Result<EntryName>> search_as_reader(client::Session& session, DirectoryLink
   }
 }
 
+// Returns the parent of `link.inode`, which suffices for `..`. The name is that of `link`, unless
+// it is empty or a lookup refutes it. The substitute is too long for the servers.
+Task<Result<EntryName>> read_parent_only(client::Session& session, DirectoryLink link) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await session.get_attributes(link.inode));
+  if (attributes.link_count == 0) co_return make_error(ErrorCode::kNotFound);
+  const EntryName entry{attributes.parent, link.entry.name};
+  if (!entry.name.empty()) {
+    const Result<Attributes> found = co_await look_up_as_reader(session, entry);
+    if (found ? found->inode == link.inode : has_error(found, ErrorCode::kAccessDenied))
+      co_return entry;
+  }
+  co_return EntryName{attributes.parent,
+                      fmt::format(".reelfs-private-{:0{}}", link.inode.value, kMaximumNameLength)};
+}
+
 Task<Result<EntryName>> search_at_gateway(client::Session& session, DirectoryLink link) {
   FindDirectoryNameRequest request{link.inode, link.entry.name};
   auto response = co_await session.call(request);
@@ -53,11 +68,10 @@ Task<Result<EntryName>> search_at_gateway(client::Session& session, DirectoryLin
     response = co_await session.call(request);
   }
   if (response) co_return EntryName{response->attributes.inode, std::move(response->name)};
-  if (!has_error(response, ErrorCode::kNotSupported) || link.entry.name.empty())
+  if (!has_error(response, ErrorCode::kNotSupported) &&
+      !has_error(response, ErrorCode::kAccessDenied))
     co_return make_error(response.error());
-  // Before feature version 4, only the parent can be read. That suffices for `..`.
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await session.get_attributes(link.inode));
-  co_return EntryName{attributes.parent, link.entry.name};
+  co_return co_await read_parent_only(session, std::move(link));
 }
 
 }  // namespace
@@ -67,8 +81,10 @@ DirectoryLink get_known_link(const KernelDirectory& directory) {
 }
 
 Task<Result<Attributes>> look_up_as_reader(client::Session& session, EntryName entry) {
+  // A substitute name is valid only while the parent cannot be listed.
+  const uint8_t access_mask = entry.name.size() > kMaximumNameLength ? kAccessRead : kAccessExecute;
   CO_ASSIGN_OR_RETURN(Credentials credentials,
-                      co_await select_reader(session, entry.directory, kAccessExecute));
+                      co_await select_reader(session, entry.directory, access_mask));
   co_return co_await session.lookup_entry(std::move(credentials), std::move(entry),
                                           client::LookupDetail::kDirectoryPermissions);
 }

@@ -129,6 +129,12 @@ Task<Result<FindDirectoryNameResponse>> find_exported_name(Gateway& gateway,
 
 auto start_request(Gateway& gateway, FindDirectoryNameRequest request, const ClientAccess* access,
                    rpc::CallContext /*call*/) {
+  if (access != nullptr && access->squashes_root() && !access->is_confined()) {
+    return return_error<FindDirectoryNameResponse>(
+        make_error(ErrorCode::kAccessDenied,
+                   "no capability proves that the client has reached inode {}", request.inode)
+            .value());
+  }
   return find_exported_name(gateway, std::move(request), get_peer_exports(access));
 }
 

@@ -168,6 +168,16 @@ TEST_F(AccessControlTest, NameOfADirectoryIsReturnedOnlyInsideTheExport) {
   EXPECT_EQ(get_error_code(find_name(shot, "shot")), ErrorCode::kStaleInode);
 }
 
+TEST_F(AccessControlTest, SquashedClientOfTheWholeTreeGetsNoNameForAnInodeNumber) {
+  add_test_export(*cluster_, {"/", kRootInode, {}, /*is_read_only=*/false, /*squashes_root=*/true});
+  for (const char* export_path : {"", "/"}) {
+    RestrictedClient worker = start_worker("worker", export_path);
+    EXPECT_EQ(get_error_code(worker.send_raw(FindDirectoryNameRequest{private_})),
+              ErrorCode::kAccessDenied)
+        << "export_path=" << export_path;
+  }
+}
+
 TEST_F(AccessControlTest, SnapshotOfADirectoryThatWasOutsideTheExportIsHidden) {
   const auto create_snapshot = [&](const char* name) {
     return simulator_.run_task(admin::create_snapshot(cluster_->get_admin_connection(), name));

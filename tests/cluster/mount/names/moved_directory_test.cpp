@@ -339,12 +339,19 @@ TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsIntoAParentThatItsUserCannotSe
 }
 
 TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsThroughPrivateParentsWithRootSquashing) {
-  EXPECT_TRUE(run_script(std::string(kIdleJobScript) + kSquashRootScript + R"sh(
-    mkdir -p b/active/shot; mkdir -m 700 b/archive b/archive/season
+  EXPECT_TRUE(run_script(std::string(kIdleJobScript) + R"sh(
+    mkdir -p b/show/active/shot; mkdir -m 700 b/show/archive{,/season}
+    # The listing of this parent has several pages.
+    (cd b/show/archive/season; seq 2200 | xargs -P 8 -n 100 touch)
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
+    reelfs issue-credentials --directory cluster --name worker --export /show \
+      --output-directory worker
+    umount a
+    reelfs mount --config worker/client.toml a
     start_job 4001 active/shot
     old_path=active/shot
     for path in archive/shot archive/season/approved archive/season/final active/shot; do
-      mv b/$old_path b/$path
+      mv b/show/$old_path b/show/$path
       wait_for_job_directory $! $path
       old_path=$path
     done
