@@ -112,7 +112,10 @@ void NodeTable::invalidate_snapshot(SnapshotTag tag) {
 }
 
 void NodeTable::apply_removal(const ResolvedName& entry) {
-  if (const std::optional<KernelNodeId> id = find_resolved_node(entry)) remove_from_indexes(*id);
+  if (const std::optional<KernelNodeId> id = find_resolved_node(entry)) {
+    get_directory(*id).final_parent = get_node(entry.name.parent).inode;
+    remove_from_indexes(*id);
+  }
   remove_name(entry.name);
 }
 

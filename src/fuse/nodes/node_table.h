@@ -70,6 +70,10 @@ enum class RelocationOutcome : uint8_t {
 
 struct KernelDirectory {
   void add_recent_thread(pid_t thread_id);
+  // Sets `final_parent` if the servers' `current_attributes` are those of a removed directory.
+  void record_final_parent(const Attributes& current_attributes) {
+    if (current_attributes.link_count == 0) final_parent = current_attributes.parent;
+  }
 
   // Where the directory was last seen. Unused for the root.
   KernelName location;
@@ -85,6 +89,9 @@ struct KernelDirectory {
   // The last threads that got a reply with which the kernel can move or detach the dentry.
   std::vector<pid_t> recent_threads;
   InodeId parent_inode = kRootInode;
+  // The parent from which the directory was seen to be removed, or InodeId(). The servers have it
+  // only until they reclaim the directory.
+  InodeId final_parent;
   // The last ones that the kernel was told.
   Attributes attributes;
   // The current series of getattrs for permission checks; see directory_attributes.h.

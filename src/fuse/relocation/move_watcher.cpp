@@ -124,6 +124,8 @@ Task<bool> MoveWatcher::check_location(KernelNodeId id) {
     co_return false;
   }
   const Result<Attributes> attributes = co_await (*session)->get_attributes(link.inode);
+  if (attributes && state_.nodes.find_node(id) != nullptr)
+    state_.nodes.get_directory(id).record_final_parent(*attributes);
   co_return !attributes || attributes->link_count == 0;
 }
 

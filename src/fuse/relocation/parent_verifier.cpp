@@ -16,12 +16,14 @@ constexpr Duration kUninspectedRenameTimeout = 250ms;
 // Only threads that were killed during a walk leave their entries behind.
 constexpr size_t kMaximumFoundLinkCount = 4096;
 
-// Returns the directory's current parent. A reclaimed directory keeps that of `link`.
-Task<Result<InodeId>> read_current_parent(client::Session& session, DirectoryLink link) {
+// Returns InodeId() if `directory` was reclaimed before the mount saw its final parent.
+Task<Result<InodeId>> read_current_parent(client::Session& session, KernelDirectory& directory) {
+  const DirectoryLink link = get_known_link(directory);
   const Result<Attributes> found = co_await look_up_as_reader(session, link.entry);
   if (found && found->inode == link.inode) co_return link.entry.directory;
   const Result<Attributes> attributes = co_await session.get_attributes(link.inode);
-  if (has_error(attributes, ErrorCode::kStaleInode)) co_return link.entry.directory;
+  if (has_error(attributes, ErrorCode::kStaleInode)) co_return directory.final_parent;
+  if (attributes) directory.record_final_parent(*attributes);
   co_return attributes.map(&Attributes::parent);
 }
 
@@ -53,7 +55,7 @@ Task<Status> ParentVerifier::verify_parent(Request& request, KernelNodeId id) {
   const pid_t thread_id = request.get_thread_id();
   const auto found_link = found_links_.extract(thread_id);
   // The request keeps the node.
-  const KernelDirectory& directory = state_.nodes.get_directory(id);
+  KernelDirectory& directory = state_.nodes.get_directory(id);
   const DirectoryLink link = get_known_link(directory);
   if (link.inode == kRootInode || is_snapshot_inode(link.inode)) co_return Status();
   const bool was_found = found_link && found_link.mapped().inode == link.inode &&
@@ -68,18 +70,23 @@ Task<Status> ParentVerifier::verify_parent(Request& request, KernelNodeId id) {
   const KernelStack stack(call.is_known() ? read_kernel_stack(thread_id) : "");
   if (stack.is_getattr_outside_walk()) co_return Status();
   CO_ASSIGN_OR_RETURN(const InodeId parent,
-                      co_await read_current_parent(*request.get_session(), link));
+                      co_await read_current_parent(*request.get_session(), directory));
   if (parent == directory.parent_inode && is_dentry_confirmed(id)) co_return Status();
-  const bool may_hold_lock = !stack.is_path_walk() && !call.sends_final_getattr();
-  CO_ASSIGN_OR_RETURN(const bool has_moved, co_await move_dentry(request, id, may_hold_lock));
-  if (has_moved) co_return Status();
+  const bool is_parent_known = parent != InodeId();
+  if (is_parent_known) {
+    const bool may_hold_lock = !stack.is_path_walk() && !call.sends_final_getattr();
+    CO_ASSIGN_OR_RETURN(const bool has_moved, co_await move_dentry(request, id, may_hold_lock));
+    if (has_moved) co_return Status();
+  }
 
   // Paths without `..` stay usable if the next request can tell them apart.
   std::vector<KernelNodeId> parents = list_former_parents(state_.nodes, id, parent);
   if (state_.relocator.may_be_renamed(id) || !is_use_observable(state_.nodes, call, parents)) {
     // The repeated call begins without locks, and gets the longer timeout.
     state_.lookups.take_lookups(thread_id);
-    co_return make_error(ErrorCode::kStaleInode);
+    // Every other name in a removed directory gives ENOENT.
+    co_return make_error(!is_parent_known && stack.is_path_walk() ? ErrorCode::kNotFound
+                                                                  : ErrorCode::kStaleInode);
   }
   former_parents_[thread_id] = std::move(parents);
   co_return Status();

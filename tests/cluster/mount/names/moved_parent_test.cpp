@@ -34,6 +34,12 @@ constexpr auto kInvisibleCallerScript = R"sh(
   until mountpoint -q a; do kill -0 $!; sleep 0.05; done
 )sh";
 
+constexpr auto kUncachedMountScript = R"sh(
+  umount a
+  sed '1i metadata_cache_mib = 0' cluster/client.toml >cluster/uncached.toml
+  reelfs mount --config cluster/uncached.toml a
+)sh";
+
 // The node id of an alias has its top bit set, and begins the file handle.
 bool is_alias_descriptor(const FileDescriptor& file) {
   alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> buffer = {};
@@ -62,11 +68,7 @@ TEST_F(MovedParentTest, ParentIsCurrentForACallerOutsideTheDaemonsPidNamespace) 
 }
 
 TEST_F(MovedParentTest, ParentIsCurrentWithoutAMetadataCache) {
-  EXPECT_TRUE(run_script(std::string(R"sh(
-    umount a
-    sed '1i metadata_cache_mib = 0' cluster/client.toml >cluster/uncached.toml
-    reelfs mount --config cluster/uncached.toml a
-  )sh") + kParentAfterMoveScript));
+  EXPECT_TRUE(run_script(std::string(kUncachedMountScript) + kParentAfterMoveScript));
 }
 
 // No getattr follows the lookup of an open with O_PATH, so the next call seems to continue its
@@ -125,6 +127,50 @@ TEST_F(MovedParentTest, PrivateParentRefusesTheWriteWithRootSquashing) {
     mv b/archive/season/approved b/new/shot
     write_result
     test -e b/new/result -a ! -e b/old/result
+  )sh"));
+}
+
+// Only root may list `drop`, so the mount cannot read the new name.
+TEST_F(MovedParentTest, ParentIsCurrentWithoutTheNameOfTheDirectory) {
+  EXPECT_TRUE(run_script(std::string(kSquashRootScript) + R"sh(
+    b=$PWD/b
+    mkdir -m 777 b/{old,old/shot}; mkdir -m 711 b/drop; mkdir -m 777 b/drop/secret
+    cd a/old/shot
+    mv "$b"/old/shot "$b"/drop/secret
+    echo job >../result
+    test -e "$b"/drop/secret/result
+    [[ $(readlink /proc/self/cwd) == */a/drop/.reelfs-private-*/shot ]]
+    mv "$b"/drop/secret/shot "$b"/drop/approved
+    test "$(cat ../secret/result)" = job
+    [[ $(readlink /proc/self/cwd) == */a/drop/.reelfs-private-* ]]
+  )sh"));
+}
+
+// Without a cache, the mount does not see the directories before they are reclaimed.
+TEST_F(MovedParentTest, ReclaimedDirectoryDoesNotLeadToAFormerParent) {
+  EXPECT_TRUE(run_script(std::string(kUncachedMountScript) + R"sh(
+    mkdir -p b/{old/{shot,local},top,new}
+    exec 7<a/old/local 8<a/top 9<a/old/shot
+    rmdir a/old/local
+    mv b/old/shot b/top b/new
+    rmdir b/new/{shot,top}
+    for descriptor in 7 8 9; do
+      while getfattr -d /proc/self/fd/$descriptor; do sleep 0.2; done
+      echo job >/proc/self/fd/$descriptor/../result$descriptor || true
+    done
+    test "$(find b -type f)" = b/old/result7
+    test "$(stat -L -c %h /proc/self/fd/9)" = 0
+  )sh"));
+}
+
+TEST_F(MovedParentTest, ReclaimedWorkingDirectoryKeepsItsFinalParent) {
+  EXPECT_TRUE(run_script(R"sh(
+    b=$PWD/b
+    mkdir -p b/old/shot; touch b/old/result
+    cd a/old/shot
+    rmdir "$b"/old/shot
+    while getfattr -d /proc/self/cwd; do sleep 0.2; done
+    test -e ../result
   )sh"));
 }
 
