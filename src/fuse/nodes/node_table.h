@@ -97,6 +97,8 @@ struct KernelDirectory {
   // The current series of getattrs for permission checks; see directory_attributes.h.
   uint64_t permission_check_count = 0;
   TimePoint permission_check_time;
+  // The getattrs since a lookup in the directory or a getattr of it was answered successfully.
+  uint64_t getattr_count = 0;
   // A walk that enters a mount point sends no request for it.
   bool may_be_mount_point = false;
   uint32_t handle_count = 0;

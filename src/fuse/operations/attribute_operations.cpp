@@ -88,6 +88,7 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
     if (attributes.link_count > 0)
       co_await refresher.refresh_if_changed(thread_id, node, attributes);
     request.reply_with_attributes(node, attributes);
+    request.get_state().parent_verifier.record_reply(node);
     co_return Status();
   }
   if (const std::optional<Attributes> attributes = find_created_attributes(request, node)) {

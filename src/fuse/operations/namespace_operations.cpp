@@ -1,4 +1,6 @@
 // The FUSE operations on directory entries.
+#include <absl/cleanup/cleanup.h>
+
 #include <span>
 
 #include "fuse/caller/kernel_stack.h"
@@ -55,6 +57,7 @@ Task<bool> try_keep_moved_dentry(Request& request, const KernelName& name) {
 // permissions may not, because a concurrent check of another thread can use them.
 Task<Status> serve_lookup(Request& request, KernelName name) {
   MountState& state = request.get_state();
+  const absl::Cleanup record_reply = [&] { state.parent_verifier.record_reply(name.parent); };
   const TimePoint start_time = request.is_caller_visible() ? TimePoint() : get_loop().get_time();
   const std::optional<KernelNodeId> known_directory = state.nodes.find_directory(name);
   CO_RETURN_IF_ERROR(co_await finish_directory_lookup(request, name.parent, name.name));

@@ -14,6 +14,7 @@ namespace {
 // Bounds the search for a path that keeps changing. Walks that fail for a lock are free.
 constexpr int kMaximumWrongPathCount = 32;
 constexpr int kMaximumWalkCountDuringLookup = 8;
+constexpr int kMaximumLookupCountBeforeRename = 500;
 constexpr Duration kWalkPollInterval = 1ms;
 constexpr Duration kMaximumWalkRetryDelay = 32ms;
 // A thread also sleeps uninterruptibly for an instant on locks that no request holds.
@@ -157,6 +158,7 @@ Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
   KernelName wrong_location;
   Backoff backoff(kWalkPollInterval, kMaximumWalkRetryDelay);
   bool was_renamed = false;
+  int repeated_lookup_count = 0;
   for (int wrong_path_count = 0;
        wrong_path_count < kMaximumWrongPathCount && !state_.is_stopping;) {
     const std::optional<KernelNodeId> id = state_.nodes.find_directory(inode);
@@ -190,8 +192,12 @@ Task<RelocationOutcome> DirectoryRelocator::walk_until_relocated(InodeId inode,
     }
     if (was_renamed || (error_number == 0 && walk->last_node == *id))
       co_return RelocationOutcome::kRelocated;
-    if (error_number == ESTALE &&
-        co_await rename_to_expected_parent(walk->last_node, walk->last_version)) {
+    // A rename also needs the directory's own lock, and waits for that with the rename mutex.
+    if (error_number == ESTALE && state_.parent_verifier.has_waiting_lock_holder() &&
+        ++repeated_lookup_count <= kMaximumLookupCountBeforeRename) {
+      co_await sleep_for(kWalkPollInterval);
+    } else if (error_number == ESTALE &&
+               co_await rename_to_expected_parent(walk->last_node, walk->last_version)) {
       was_renamed = walk->last_node == *id;
     } else if (error_number == ESTALE) {
       co_await sleep_for(backoff.take_delay());
@@ -349,6 +355,7 @@ Task<int> DirectoryRelocator::run_walk(std::shared_ptr<Walk> walk) {
         return perform_mount_walk(mount, walk->calls);
       });
   std::erase(walks_, walk);
+  if (error_number == ESTALE) last_lock_failure_time_ = get_loop().get_time();
   if (error_number == 0 && !walk->is_rename()) walk->confirm_last_node(state_.nodes);
   co_return error_number;
 }
@@ -379,6 +386,11 @@ bool DirectoryRelocator::may_be_renamed(KernelNodeId id) const {
          std::ranges::any_of(walks_, [id](const auto& walk) {
            return walk->is_rename() && walk->substitution->node == id;
          });
+}
+
+bool DirectoryRelocator::may_wait_for_lock() const {
+  return !walks_.empty() ||
+         get_loop().get_time() - last_lock_failure_time_ < 2 * kMaximumWalkRetryDelay;
 }
 
 bool DirectoryRelocator::is_renaming_thread(pid_t thread_id) const {

@@ -42,6 +42,8 @@ class DirectoryRelocator {
   Future<Result<KernelNodeId>> connect_directory(InodeId inode);
   // True if the kernel may not have applied the reply to a rename of `id` yet.
   [[nodiscard]] bool may_be_renamed(KernelNodeId id) const;
+  // False if no walk is in the kernel, and none will be repeated because a lock was taken.
+  [[nodiscard]] bool may_wait_for_lock() const;
 
   // The next two functions wait for no lock of the kernel, so every request may await them.
   // Moves the node into its expected parent under a temporary name. That is possible during a
@@ -89,6 +91,7 @@ class DirectoryRelocator {
   // Has a key for each running relocation. Later callers share the value, which runs next.
   absl::flat_hash_map<KernelNodeId, std::optional<Relocation>> queued_relocations_;
   std::vector<std::shared_ptr<Walk>> walks_;
+  TimePoint last_lock_failure_time_;
 };
 
 }  // namespace reelfs::fuse

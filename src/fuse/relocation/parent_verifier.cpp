@@ -1,5 +1,7 @@
 #include "fuse/relocation/parent_verifier.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "fuse/caller/kernel_stack.h"
@@ -10,11 +12,14 @@ namespace reelfs::fuse {
 namespace {
 
 // These end the wait of a caller that may hold a lock which the relocation needs. After ESTALE, the
-// kernel releases its locks and repeats the call. The second applies if the lock is probable.
-constexpr Duration kUninspectedCallerTimeout = 5s;
-constexpr Duration kUninspectedRenameTimeout = 250ms;
+// kernel releases its locks and repeats the call.
+constexpr Duration kMinimumLockTimeout = 5ms;
+constexpr Duration kMaximumLockTimeout = 5s;
+// These apply to callers that cannot be told apart, whose repeated call can time out too.
+constexpr Duration kUnknownCallLockTimeout = 100ms;
+constexpr Duration kInvisibleRetryLockTimeout = 2s;
 // Only threads that were killed during a walk leave their entries behind.
-constexpr size_t kMaximumFoundLinkCount = 4096;
+constexpr size_t kMaximumThreadCount = 4096;
 
 // Returns InodeId() if `directory` was reclaimed before the mount saw its final parent.
 Task<Result<InodeId>> read_current_parent(client::Session& session, KernelDirectory& directory) {
@@ -56,6 +61,8 @@ Task<Status> ParentVerifier::verify_parent(Request& request, KernelNodeId id) {
   const auto found_link = found_links_.extract(thread_id);
   // The request keeps the node.
   KernelDirectory& directory = state_.nodes.get_directory(id);
+  const bool is_retry = expected_retries_.erase(std::pair(thread_id, id)) > 0;
+  const uint64_t getattr_index = is_retry ? 0 : directory.getattr_count++;
   const DirectoryLink link = get_known_link(directory);
   if (link.inode == kRootInode || is_snapshot_inode(link.inode)) co_return Status();
   const bool was_found = found_link && found_link.mapped().inode == link.inode &&
@@ -73,17 +80,27 @@ Task<Status> ParentVerifier::verify_parent(Request& request, KernelNodeId id) {
                       co_await read_current_parent(*request.get_session(), directory));
   if (parent == directory.parent_inode && is_dentry_confirmed(id)) co_return Status();
   const bool is_parent_known = parent != InodeId();
+  std::optional<Duration> lock_timeout;
+  if (!stack.is_path_walk() && !call.sends_final_getattr()) {
+    const Duration retry_timeout =
+        thread_id == 0 ? kInvisibleRetryLockTimeout : kMaximumLockTimeout;
+    lock_timeout =
+        is_retry ? retry_timeout : select_lock_timeout(thread_id, call, id, getattr_index);
+  }
   if (is_parent_known) {
-    const bool may_hold_lock = !stack.is_path_walk() && !call.sends_final_getattr();
-    CO_ASSIGN_OR_RETURN(const bool has_moved, co_await move_dentry(request, id, may_hold_lock));
+    CO_ASSIGN_OR_RETURN(const bool has_moved, co_await move_dentry(request, id, lock_timeout));
     if (has_moved) co_return Status();
   }
 
   // Paths without `..` stay usable if the next request can tell them apart.
   std::vector<KernelNodeId> parents = list_former_parents(state_.nodes, id, parent);
-  if (state_.relocator.may_be_renamed(id) || !is_use_observable(state_.nodes, call, parents)) {
+  const bool needs_retry = !is_retry && lock_timeout && *lock_timeout <= Duration();
+  if (needs_retry || state_.relocator.may_be_renamed(id) ||
+      !is_use_observable(state_.nodes, call, parents)) {
     // The repeated call begins without locks, and gets the longer timeout.
     state_.lookups.take_lookups(thread_id);
+    if (expected_retries_.size() >= kMaximumThreadCount) expected_retries_.clear();
+    expected_retries_.emplace(thread_id, id);
     // Every other name in a removed directory gives ENOENT.
     co_return make_error(!is_parent_known && stack.is_path_walk() ? ErrorCode::kNotFound
                                                                   : ErrorCode::kStaleInode);
@@ -116,7 +133,7 @@ Task<bool> ParentVerifier::precedes_unleased_search(Request& request, DirectoryL
 }
 
 void ParentVerifier::record_found_link(pid_t thread_id, DirectoryLink link) {
-  if (found_links_.size() >= kMaximumFoundLinkCount) found_links_.clear();
+  if (found_links_.size() >= kMaximumThreadCount) found_links_.clear();
   found_links_.insert_or_assign(thread_id, std::move(link));
 }
 
@@ -125,14 +142,37 @@ bool ParentVerifier::is_dentry_confirmed(KernelNodeId id) const {
          !state_.relocator.may_be_renamed(id);
 }
 
+void ParentVerifier::record_reply(KernelNodeId id) {
+  if (KernelNode* node = state_.nodes.find_node(id)) node->directory->getattr_count = 0;
+}
+
+// Under a directory's lock, the kernel looks a name up and then checks the right to change it. An
+// open with O_CREAT checks that first.
+Duration ParentVerifier::select_lock_timeout(pid_t thread_id, const SystemCall& call,
+                                             KernelNodeId id, uint64_t getattr_index) {
+  if (thread_id != 0) {
+    if (call.may_have_create_flag() || state_.lookups.get_last_parent(thread_id) == id ||
+        state_.lookups.has_looked_up_two_names(thread_id)) {
+      return kMinimumLockTimeout;
+    }
+    if (call.is_decoded()) return kMaximumLockTimeout;
+  }
+  // The holder's getattr is probably among the first after the last reply.
+  Duration timeout = kUnknownCallLockTimeout;
+  for (; getattr_index > 0 && timeout < kMaximumLockTimeout; --getattr_index) timeout *= 2;
+  return std::min(timeout, kMaximumLockTimeout);
+}
+
 Task<Result<bool>> ParentVerifier::move_dentry(Request& request, KernelNodeId id,
-                                               bool may_hold_lock) {
-  const pid_t thread_id = request.get_thread_id();
+                                               std::optional<Duration>& lock_timeout) {
+  const size_t holder_count = lock_timeout ? 1 : 0;
+  waiting_lock_holder_count_ += holder_count;
+  const absl::Cleanup end_wait = [&] { waiting_lock_holder_count_ -= holder_count; };
   const Future<RelocationOutcome> relocation = state_.relocator.relocate_node(id);
-  const bool may_be_rename = state_.lookups.has_looked_up_two_names(thread_id);
-  if (may_hold_lock && !co_await relocation.wait_for(may_be_rename ? kUninspectedRenameTimeout
-                                                                   : kUninspectedCallerTimeout)) {
-    co_return false;
+  // A wait for the servers does not count, so a failover causes no error.
+  while (lock_timeout && !co_await relocation.wait_for(kMinimumLockTimeout)) {
+    if (state_.relocator.may_wait_for_lock()) *lock_timeout -= kMinimumLockTimeout;
+    if (*lock_timeout <= Duration()) co_return false;
   }
   CO_RETURN_IF_ERROR(co_await wait_for_relocation(request, relocation));
   co_return co_await relocation.get_value() == RelocationOutcome::kRelocated;

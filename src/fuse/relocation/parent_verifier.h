@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <sys/types.h>
 
 #include <vector>
@@ -15,6 +16,7 @@ namespace reelfs::fuse {
 
 struct MountState;
 class Request;
+class SystemCall;
 
 class ParentVerifier {
  public:
@@ -33,17 +35,30 @@ class ParentVerifier {
   static Task<bool> precedes_unleased_search(Request& request, DirectoryLink link);
   // Follows the reply to that lookup.
   void record_found_link(pid_t thread_id, DirectoryLink link);
+  // Follows the reply to each lookup in the directory `id`, and to each successful getattr of it.
+  void record_reply(KernelNodeId id);
+  // True if a getattr whose caller may hold a lock waits for a relocation.
+  [[nodiscard]] bool has_waiting_lock_holder() const { return waiting_lock_holder_count_ > 0; }
 
  private:
   // True if the kernel is known to have the dentry under the parent that the node table has.
   [[nodiscard]] bool is_dentry_confirmed(KernelNodeId id) const;
-  // Returns false if the dentry of `id` may still be under a former parent.
-  Task<Result<bool>> move_dentry(Request& request, KernelNodeId id, bool may_hold_lock);
+  // Returns how long a getattr of `id` lets the relocation wait for locks. That is short if its
+  // caller probably holds one. `getattr_index` is its KernelDirectory::getattr_count.
+  Duration select_lock_timeout(pid_t thread_id, const SystemCall& call, KernelNodeId id,
+                               uint64_t getattr_index);
+  // Returns false if the dentry of `id` may still be under a former parent. Without `lock_timeout`,
+  // the caller must hold no lock. The time waited is subtracted from it.
+  Task<Result<bool>> move_dentry(Request& request, KernelNodeId id,
+                                 std::optional<Duration>& lock_timeout);
 
   MountState& state_;
   // Both are indexed by thread id, and concern the thread's next request.
   absl::flat_hash_map<pid_t, DirectoryLink> found_links_;
   absl::flat_hash_map<pid_t, std::vector<KernelNodeId>> former_parents_;
+  // Threads that repeat a call, each with the directory whose getattr has failed.
+  absl::flat_hash_set<std::pair<pid_t, KernelNodeId>> expected_retries_;
+  size_t waiting_lock_holder_count_ = 0;
 };
 
 }  // namespace reelfs::fuse

@@ -145,6 +145,33 @@ TEST_F(UnreadableStackTest, RepeatedRenameIntoAReplacedParentKeepsInnerMounts) {
   )sh"));
 }
 
+// The jobs' getattrs under the kernel's locks look like those of a path walk. A wrong guess costs
+// the whole timeout of 5 s.
+TEST_F(UnreadableStackTest, JobsThatHoldLocksDoNotStallTheRelocation) {
+  EXPECT_TRUE(run_with_mount(R"sh(
+    mkdir -p c/{0/shot,1}
+    for job in 1 2 3 4; do
+      perl -e '($top, $job) = @ARGV;
+        chdir("c/0/shot") or die $!;
+        until (-e "$top/stop") {
+          $start_time = time;
+          open(F, ">$job") && close(F) && rename($job, "../$job") or print "error: $!\n";
+          print "stall\n" if time - $start_time >= 5;
+          rename("$top/started-$job", "$top/finished-$job");
+          rename("$top/requested-$job", "$top/started-$job");
+        }' "$PWD" $job >>failures &
+      job_ids+=($!)
+    done
+    for round in {0..9}; do
+      touch requested-{1..4}
+      for job in 1 2 3 4; do until rm finished-$job 2>/dev/null; do sleep 0.01; done; done
+      mv b/$((round % 2))/shot b/$((1 - round % 2))
+    done
+    touch stop; wait "${job_ids[@]}"
+    cat failures; test ! -s failures
+  )sh"));
+}
+
 // The check is expected to fail: only the stack tells the destination from a step of the path walk.
 TEST_F(UnreadableStackTest, KnownIssueRepeatedRenameOntoItselfIsNotStale) {
   ASSERT_TRUE(run_with_mount(
