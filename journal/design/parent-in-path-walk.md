@@ -58,3 +58,5 @@ By reading, a relative path also costs a request in a changing directory whose n
 An attribute timeout suppresses the getattr. A directory may therefore get one only while `MetadataCache::has_parent` and
 `ParentVerifier::is_dentry_confirmed` hold, and the recall of its name must invalidate it. A fill that has not returned can move a dentry back, so
 it must count as unconfirmed, as a pending rename does.
+
+An [independent test](../reviews/parent-check-and-file-handles.md) has since replaced the timeouts, and withdrawn the names from squashed clients of `/`.

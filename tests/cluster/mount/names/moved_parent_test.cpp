@@ -146,6 +146,20 @@ TEST_F(MovedParentTest, ParentIsCurrentWithoutTheNameOfTheDirectory) {
   )sh"));
 }
 
+// The check is expected to fail, because the servers cannot tell this inode number from a guess.
+TEST_F(MovedParentTest, KnownIssueWorkingDirectoryHasItsNameInAPrivateParentOfTheWholeTree) {
+  ASSERT_TRUE(run_script(std::string(kSquashRootScript) + R"sh(
+    mkdir -p b/active/shot; mkdir -m 700 b/archive
+    exec 9<a/active/shot
+    mv b/active/shot b/archive/approved
+    test -d /proc/self/fd/9/.
+    path=$(readlink /proc/self/fd/9)
+    [[ $path == */a/archive/* ]]
+    printf %s "${path##*/}" >name
+  )sh"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_file_text(open_file("name")), "approved"), "shot");
+}
+
 // Without a cache, the mount does not see the directories before they are reclaimed.
 TEST_F(MovedParentTest, ReclaimedDirectoryDoesNotLeadToAFormerParent) {
   EXPECT_TRUE(run_script(std::string(kUncachedMountScript) + R"sh(
