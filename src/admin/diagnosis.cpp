@@ -207,6 +207,13 @@ class Diagnosis {
                 "restart every node with this release, and remove the nodes that will not return");
   }
 
+  void examine_recovery() {
+    if (!map_.awaits_link_repair) return;
+    get_problem(Health::kHealthy,
+                "a forced recovery is unfinished, so removed files keep their space",
+                "repeat 'reelfs recover', or run 'reelfs fsck --repair'");
+  }
+
   void examine_merges() {
     if (!controller::is_merge_unfinished(map_)) return;
     get_problem(Health::kHealthy,
@@ -444,6 +451,7 @@ std::vector<Problem> diagnose_problems(const ClusterStatus& status) {
   for (const auto& replica : status.divergent_replicas)
     diagnosis.examine_divergent_replica(replica);
   diagnosis.examine_feature_version();
+  diagnosis.examine_recovery();
   diagnosis.examine_merges();
   diagnosis.examine_disk_latencies();
   return diagnosis.take_problems();

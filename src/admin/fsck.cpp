@@ -64,7 +64,11 @@ Task<FsckReport> run_fsck(ClusterConnection& connection, FsckOptions options) {
     }
     context.get_report().remedy = choose_remedy(context);
     context.get_report().repairs = std::move(repairs);
-    co_await run_check(context, "file data", fsck::check_chunks);
+    co_await run_check(context, "recovery", fsck::check_link_repair);
+    if (options.checks_redundancy) co_await run_check(context, "file data", fsck::check_chunks);
+    if (context.has_finding(DamageKind::kPartlyCorruptChunk) && context.get_report().remedy.empty())
+      context.get_report().remedy =
+          "run 'reelfs fsck --repair', and delete the snapshots that a partly_corrupt_chunk names";
     co_return std::move(context.get_report());
   }
 }
@@ -88,10 +92,22 @@ std::string_view get_damage_name(DamageKind kind) {
                                  "divergent_replica",
                                  "unreadable_chunk",
                                  "degraded_chunk",
+                                 "partly_corrupt_chunk",
+                                 "mixed_content",
+                                 "unfinished_recovery",
                                  "incomplete_snapshot",
                                  "unchecked"};
   static_assert(kNames.size() == static_cast<size_t>(DamageKind::kUnchecked) + 1);
   return kNames.at(static_cast<size_t>(kind));
+}
+
+std::string format_findings(const FsckReport& report) {
+  std::string text;
+  for (const Finding& finding : report.findings)
+    text += fmt::format("  {}: {}\n", get_damage_name(finding.kind), finding.description);
+  if (report.omitted_finding_count > 0)
+    text += fmt::format("  and {} more\n", report.omitted_finding_count);
+  return text;
 }
 
 std::string format_fsck_text(const FsckReport& report) {
@@ -99,10 +115,7 @@ std::string format_fsck_text(const FsckReport& report) {
                          ? "clean\n"
                          : fmt::format("not clean: {} findings\n",
                                        report.findings.size() + report.omitted_finding_count);
-  for (const Finding& finding : report.findings)
-    text += fmt::format("  {}: {}\n", get_damage_name(finding.kind), finding.description);
-  if (report.omitted_finding_count > 0)
-    text += fmt::format("  and {} more\n", report.omitted_finding_count);
+  text += format_findings(report);
   if (!report.remedy.empty()) text += fmt::format("remedy: {}\n", report.remedy);
   if (!report.repairs.empty()) text += fmt::format("made {} repairs\n", report.repairs.size());
   if (report.maximum_scrub_age.count() > 0) {

@@ -31,6 +31,11 @@ enum class DamageKind : uint8_t {
   // Too few copies or fragments exist for a read, even on the disks that did not answer.
   kUnreadableChunk,
   kDegradedChunk,
+  // The blocks in use are readable, but a lost one prevents every rebuild of the chunk.
+  kPartlyCorruptChunk,
+  // A forced recovery has taken some of the file's bytes from a later version.
+  kMixedContent,
+  kUnfinishedRecovery,
   kIncompleteSnapshot,
   // Not damage by itself: a shard or a node did not answer, so the check is incomplete.
   kUnchecked,
@@ -60,6 +65,8 @@ struct FsckOptions {
   bool repairs_damage = false;
   // Receives each element of FsckReport::repairs as soon as it is committed.
   std::function<void(const std::string&)> report_repair;
+  // If false, no file data is read, and replicas that do not answer are ignored.
+  bool checks_redundancy = true;
 };
 
 struct FsckReport {
@@ -86,7 +93,8 @@ struct FsckReport {
 Task<FsckReport> run_fsck(ClusterConnection& connection, FsckOptions options = {});
 
 [[nodiscard]] std::string_view get_damage_name(DamageKind kind);
-// Each result ends with a newline.
+// Each line of the results ends with a newline.
+[[nodiscard]] std::string format_findings(const FsckReport& report);
 [[nodiscard]] std::string format_fsck_text(const FsckReport& report);
 [[nodiscard]] std::string format_fsck_json(const FsckReport& report);
 

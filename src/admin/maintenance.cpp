@@ -18,7 +18,6 @@ namespace {
 // Covers an election and the new controller's wait for node reports.
 constexpr Duration kControllerTimeout = 10s;
 constexpr Duration kNewMapPollInterval = 20ms;
-constexpr Duration kRecoveryTimeout = 10s;
 
 // Requests would wait for a copy on a disk that is faulty or out of space, so it does not count.
 bool is_disk_working(const ClusterStatus& status, StorageTarget target) {
@@ -107,39 +106,6 @@ Task<Status> request_merge(ClusterConnection& connection, controller::MergeNodeR
     co_return make_error({ErrorCode::kNotEmpty, describe_error(response.error())});
   CO_RETURN_IF_ERROR(response);
   co_return Status();
-}
-
-bool awaits_only_lost_nodes(const ShardHealth& shard, const std::vector<NodeId>& lost_nodes) {
-  return !shard.awaited_nodes.empty() && std::ranges::all_of(shard.awaited_nodes, [&](NodeId node) {
-    return std::ranges::count(lost_nodes, node) > 0;
-  });
-}
-
-std::optional<NodeId> choose_survivor(const ClusterStatus& status, ShardId shard) {
-  const raft::GroupStatus* survivor = nullptr;
-  for (const Result<controller::NodeStatus>& node : status.nodes) {
-    if (!node) continue;
-    for (const controller::ReplicaStatus& replica : node->replicas) {
-      if (replica.group.shard != shard || replica.group.configuration.voters.empty()) continue;
-      if (survivor == nullptr || survivor->last_position < replica.group.last_position)
-        survivor = &replica.group;
-    }
-  }
-  if (survivor != nullptr) return survivor->self.node;
-  return std::nullopt;
-}
-
-// Includes the shards of earlier recoveries, and those whose lost nodes already run on empty disks.
-std::vector<ShardId> list_lost_shards(const ClusterStatus& status,
-                                      const std::vector<NodeId>& lost_nodes) {
-  std::vector<ShardId> shards;
-  for (const ShardHealth& shard : status.shards) {
-    if (!shard.leader && !choose_survivor(status, shard.shard) &&
-        (shard.awaited_nodes.empty() || awaits_only_lost_nodes(shard, lost_nodes) ||
-         std::ranges::count(status.map->lost_shards, shard.shard) > 0))
-      shards.push_back(shard.shard);
-  }
-  return shards;
 }
 
 }  // namespace
@@ -279,77 +245,6 @@ Task<Status> audit_safe_to_stop(ClusterConnection& connection, StorageTarget dis
   CO_RETURN_IF_ERROR(check_safe_to_stop(status, disk));
   co_return co_await audit_remaining_members(
       connection, status, [disk](StorageTarget target) { return target == disk; });
-}
-
-Task<ClusterStatus> wait_for_lost_node_expiry(ClusterConnection& connection) {
-  co_await sleep_for(kLostNodeExpiryTime);
-  co_return co_await collect_status(connection);
-}
-
-Status check_survivors(const ClusterStatus& status, const std::vector<NodeId>& lost_nodes) {
-  std::vector<std::string> names;
-  for (const ShardHealth& shard : status.shards) {
-    if (awaits_only_lost_nodes(shard, lost_nodes) && !choose_survivor(status, shard.shard))
-      names.push_back(format_shard_name(shard.shard));
-  }
-  if (names.empty()) return {};
-  return make_error(ErrorCode::kUnavailable, "no node that answers has a replica of shard {}",
-                    fmt::join(names, ", "));
-}
-
-Status check_awaited_nodes(const ClusterStatus& status, const std::vector<NodeId>& lost_nodes) {
-  std::vector<std::string> names;
-  for (const ShardHealth& shard : status.shards) {
-    if (std::ranges::find_first_of(lost_nodes, shard.awaited_nodes) != lost_nodes.end() &&
-        !awaits_only_lost_nodes(shard, lost_nodes))
-      names.push_back(format_shard_name(shard.shard));
-  }
-  if (names.empty()) return {};
-  return make_error(
-      ErrorCode::kUnavailable,
-      "shard {} also waits for a node that --lost-node does not name; see 'reelfs status'",
-      fmt::join(names, ", "));
-}
-
-Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
-                                                const std::vector<NodeId>& lost_nodes) {
-  std::vector<RecoveryPlan> plans;
-  for (const ShardHealth& shard : status.shards) {
-    if (!awaits_only_lost_nodes(shard, lost_nodes)) continue;
-    if (const std::optional<NodeId> survivor = choose_survivor(status, shard.shard)) {
-      plans.push_back({shard.shard, *survivor});
-    } else if (shard.shard == kControllerShard) {
-      RETURN_IF_ERROR(check_survivors(status, lost_nodes));
-    }
-  }
-  if (plans.empty()) {
-    RETURN_IF_ERROR(check_survivors(status, lost_nodes));
-    return make_error(ErrorCode::kInvalidArgument,
-                      "no shard waits only for those nodes; see 'reelfs status'");
-  }
-  const auto other_plans = std::ranges::partition(
-      plans, [](const RecoveryPlan& plan) { return plan.shard == kControllerShard; });
-  if (other_plans.empty()) return plans;
-  other_plans.front().clears_client_caches = true;
-  other_plans.front().lost_shards = list_lost_shards(status, lost_nodes);
-  return plans;
-}
-
-Task<Status> recover_shard(ClusterConnection& connection, RecoveryPlan plan) {
-  if (plan.clears_client_caches) {
-    const Status status = co_await change_cluster_map(
-        connection, controller::AnnounceRecoveryRequest{plan.lost_shards});
-    if (!status)
-      co_return make_error(status.error().code, "a recovery requires the controller: {}",
-                           describe_error(status.error()));
-  }
-  rpc::Channel& channel =
-      connection.get_channel(plan.survivor, connection.get_map().get_lane(plan.shard));
-  CO_RETURN_IF_ERROR(
-      co_await channel.call(server::ForceRecoveryRequest{plan.shard}, kNodeCallTimeout));
-  CO_RETURN_IF_ERROR(co_await channel.call(AwaitLeadershipRequest{plan.shard, kRecoveryTimeout},
-                                           kRecoveryTimeout + kNodeCallTimeout));
-  co_return Status();
 }
 
 }  // namespace reelfs::admin

@@ -35,34 +35,4 @@ Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk);
 Task<Status> audit_safe_to_stop(ClusterConnection& connection, NodeId node);
 Task<Status> audit_safe_to_stop(ClusterConnection& connection, StorageTarget disk);
 
-// The lost nodes must have been stopped for this long before recover_shard, so that they elect no
-// leader by themselves if they return. The margin allows for clock rates that differ.
-inline constexpr Duration kLostNodeExpiryTime = raft::kMaximumShortDowntime * 11 / 10;
-// Waits for that time, and returns the status from which to plan the recovery.
-Task<ClusterStatus> wait_for_lost_node_expiry(ClusterConnection& connection);
-
-// What a forced recovery of one shard would do.
-struct RecoveryPlan {
-  ShardId shard;
-  // The replica with the most complete log among those that answer.
-  NodeId survivor;
-  // Set in the first plan after the controller's. The survivor may not know which clients cache its
-  // rows.
-  bool clears_client_caches = false;
-  // Set in the same plan. See ClusterMap::lost_shards.
-  std::vector<ShardId> lost_shards;
-};
-
-// Fails if a shard that waits only for `lost_nodes` has no surviving replica.
-Status check_survivors(const ClusterStatus& status, const std::vector<NodeId>& lost_nodes);
-// Fails if a shard waits for one of `lost_nodes` and for another node. No plan includes it.
-Status check_awaited_nodes(const ClusterStatus& status, const std::vector<NodeId>& lost_nodes);
-// Returns a plan for each shard that has no leader, waits only for `lost_nodes`, and has a
-// surviving replica. Fails if there is none, or if the controller has no survivor.
-Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
-                                                const std::vector<NodeId>& lost_nodes);
-// Makes the survivor the only voter and waits until it leads. Acknowledged changes that only the
-// lost nodes had are lost, and those nodes must never start again with their present disks.
-Task<Status> recover_shard(ClusterConnection& connection, RecoveryPlan plan);
-
 }  // namespace reelfs::admin

@@ -74,9 +74,10 @@ ChunkClient::ChunkClient(rpc::Endpoint& endpoint, const ClusterMapHolder& map_ho
 
 ChunkClient::~ChunkClient() = default;
 
-Task<Result<ChunkReference>> ChunkClient::write_chunk(InodeId inode, EpochSource epoch,
-                                                      Bytes data) {
-  return components_->writer.write_chunk(inode, std::move(epoch), std::move(data));
+Task<Result<ChunkReference>> ChunkClient::write_chunk(InodeId inode, EpochSource epoch, Bytes data,
+                                                      std::optional<ChunkLabel> label) {
+  return components_->writer.write_chunk(inode, std::move(epoch), std::move(data),
+                                         std::move(label));
 }
 
 Task<Result<std::vector<ChunkReference>>> ChunkClient::write_data(
@@ -94,6 +95,8 @@ Task<Result<Bytes>> ChunkClient::read_chunk(ChunkReference chunk, uint32_t offse
   }
   co_return co_await concatenate_reads(std::move(reads));
 }
+
+const Peers& ChunkClient::get_peers() const { return components_->peers; }
 
 const ClientOptions& ChunkClient::get_options() const { return components_->options; }
 

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "chunk/chunk_cache.h"
+#include "chunk/chunk_label.h"
 #include "chunk/chunk_reference.h"
 #include "chunk/client_counters.h"
 #include "chunk/epoch_source.h"
@@ -15,6 +16,8 @@
 #include "topology/cluster_map.h"
 
 namespace reelfs::chunk {
+
+class Peers;
 
 // Writes and reads chunks and stripes from one lane, metadata or data. Calls are safe to cancel. On
 // the rewrite lane it also serves RewriteChunksRequest.
@@ -28,7 +31,8 @@ class ChunkClient {
   // Stores 1 to kMaximumChunkSize bytes durably on every member of some chunk group, or on a
   // majority if no group is complete. Fails with kNoSpace if every group has a full member, and
   // otherwise with kUnavailable. A failed or cancelled write leaves only garbage.
-  Task<Result<ChunkReference>> write_chunk(InodeId inode, EpochSource epoch, Bytes data);
+  Task<Result<ChunkReference>> write_chunk(InodeId inode, EpochSource epoch, Bytes data,
+                                           std::optional<ChunkLabel> label = std::nullopt);
   // Stores 1 to kMaximumStripeSize bytes as stripes or replicated chunks, and returns them in
   // order. `file_offset` is absent if it is not known yet. The errors are those of write_chunk.
   Task<Result<std::vector<ChunkReference>>> write_data(InodeId inode, EpochSource epoch,
@@ -45,6 +49,7 @@ class ChunkClient {
   // hint is harmless, because the holders ask the shard before they delete.
   void send_garbage_hints(std::span<const ChunkReference> chunks);
 
+  [[nodiscard]] const Peers& get_peers() const;
   [[nodiscard]] const ClientOptions& get_options() const;
   [[nodiscard]] ClientCounters get_counters() const;
 

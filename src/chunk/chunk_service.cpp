@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "chunk/chunk_search.h"
 #include "chunk/peers.h"
 #include "chunk/store/segment_format.h"
 #include "chunk/validation.h"
@@ -36,6 +37,8 @@ ChunkService::ChunkService(rpc::Endpoint& endpoint, const ClusterMapHolder& map_
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::write_chunk);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_write_progress);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::read_chunk);
+  register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_label);
+  register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::find_labelled_chunks);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_group_digests);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_data_disk_digests);
   register_service_method(endpoint, PeerRole::kNode, this, &ChunkService::get_bucket_digests);
@@ -79,7 +82,8 @@ Task<Result<bool>> ChunkService::confirm_copy(ConfirmCopyRequest request) {
 Task<Result<uint64_t>> ChunkService::write_chunk(WriteChunkRequest request) {
   CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
   CO_RETURN_IF_ERROR(check_membership(request));
-  CO_RETURN_IF_ERROR(co_await store->write_chunk(request.chunk, std::move(request.data)));
+  CO_RETURN_IF_ERROR(co_await store->write_chunk(request.chunk, std::move(request.data),
+                                                 std::move(request.label)));
   reach_crash_point("chunk.stored_before_reply");
   co_return store->get_available_bytes();
 }
@@ -108,10 +112,26 @@ Task<Result<Bytes>> ChunkService::read_chunk(ReadChunkRequest request) {
   co_return data;
 }
 
+Task<Result<std::optional<ChunkLabel>>> ChunkService::get_label(GetChunkLabelRequest request) {
+  CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
+  co_return co_await store->find_label(request.chunk);
+}
+
+Task<Result<std::vector<LabelledChunk>>> ChunkService::find_labelled_chunks(
+    FindLabelledChunksRequest request) {
+  CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
+  CO_RETURN_IF_ERROR(check_list_length(request.windows.size()));
+  co_return co_await store->find_labelled_chunks(std::move(request.windows));
+}
+
 Task<Result<rpc::Empty>> ChunkService::restore_chunk(RestoreChunkRequest request) {
   CO_RETURN_IF_ERROR(check_chunk_size(request.chunk.size, get_stored_size_limit(request.chunk)));
   CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
   CO_ASSIGN_OR_RETURN(Bytes data, co_await repair_reader_.read_stored_chunk(request.chunk));
+  std::optional<ChunkLabel> label;
+  if (map_holder_.get_map().feature_version >= kFeatureVersion4) {
+    CO_ASSIGN_OR_RETURN(label, co_await fetch_label(peers_, request.chunk));
+  }
   record_coverage("chunk.copy_restored");
   // A group that is moving here could go to another disk, so it gets no part of the reserve.
   WritePurpose purpose = WritePurpose::kRepair;
@@ -120,7 +140,8 @@ Task<Result<rpc::Empty>> ChunkService::restore_chunk(RestoreChunkRequest request
                         co_await store->find_missing_chunks(std::vector(1, request.chunk)));
     if (!missing_chunks.empty()) purpose = WritePurpose::kNewData;
   }
-  CO_RETURN_IF_ERROR(co_await store->write_restored_chunk(request.chunk, std::move(data), purpose));
+  CO_RETURN_IF_ERROR(co_await store->write_restored_chunk(request.chunk, std::move(data), purpose,
+                                                          std::move(label)));
   co_return rpc::Empty();
 }
 

@@ -22,6 +22,8 @@ class ChunkService {
   Task<Result<uint64_t>> write_chunk(WriteChunkRequest request);
   Task<Result<WriteProgress>> get_write_progress(GetWriteProgressRequest request);
   Task<Result<Bytes>> read_chunk(ReadChunkRequest request);
+  Task<Result<std::optional<ChunkLabel>>> get_label(GetChunkLabelRequest request);
+  Task<Result<std::vector<LabelledChunk>>> find_labelled_chunks(FindLabelledChunksRequest request);
   Task<Result<std::vector<Digest>>> get_group_digests(GetGroupDigestsRequest request);
   Task<Result<std::vector<std::optional<Digest>>>> get_data_disk_digests(
       GetDataDiskDigestsRequest request);

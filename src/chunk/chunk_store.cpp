@@ -47,6 +47,7 @@ struct ChunkStore::Components {
   struct VerifiedChunk {
     Bytes data;
     BlockChecksums checksums;
+    std::optional<ChunkLabel> label;
   };
 
   Components(Process& process, Disk& disk, storage::KeyValueStore& index_store,
@@ -207,14 +208,17 @@ void ChunkStore::close_files() {
 
 bool ChunkStore::has_failed() { return components_->writer->has_failed(); }
 
-Task<Status> ChunkStore::write_chunk(ChunkReference chunk, Bytes data) {
+Task<Status> ChunkStore::write_chunk(ChunkReference chunk, Bytes data,
+                                     std::optional<ChunkLabel> label) {
   ++components_->write_count;
-  return write_restored_chunk(chunk, std::move(data), WritePurpose::kNewData);
+  return write_restored_chunk(chunk, std::move(data), WritePurpose::kNewData, std::move(label));
 }
 
 Task<Status> ChunkStore::write_restored_chunk(ChunkReference chunk, Bytes data,
-                                              WritePurpose purpose) {
+                                              WritePurpose purpose,
+                                              std::optional<ChunkLabel> label) {
   CO_RETURN_IF_ERROR(check_chunk_size(data.size(), get_stored_size_limit(chunk)));
+  if (label) CO_RETURN_IF_ERROR(check_label(*label));
   if (const std::optional<FragmentIndex> index = get_fragment_index(chunk.group)) {
     CO_RETURN_IF_ERROR(verify_fragment(data.get_view(), *index));
   }
@@ -222,7 +226,20 @@ Task<Status> ChunkStore::write_restored_chunk(ChunkReference chunk, Bytes data,
     co_return make_error(ErrorCode::kInvalidArgument, "chunk.size={} differs from data size {}",
                          chunk.size, data.size());
   }
-  co_return co_await components_->writer->append_chunk(chunk, std::move(data), purpose);
+  co_return co_await components_->writer->append_chunk(chunk, std::move(data), std::move(label),
+                                                       purpose);
+}
+
+Task<Result<std::optional<ChunkLabel>>> ChunkStore::find_label(ChunkReference chunk) {
+  return components_->run_request(components_->read_pool,
+                                  [=, this] { return components_->index.find_label(chunk); });
+}
+
+Task<Result<std::vector<LabelledChunk>>> ChunkStore::find_labelled_chunks(
+    std::vector<FileWindow> windows) {
+  return components_->run_request(components_->read_pool, [this, windows = std::move(windows)] {
+    return components_->index.find_labelled_chunks(windows);
+  });
 }
 
 WriteProgress ChunkStore::get_write_progress(const ChunkReference& chunk) {
@@ -417,9 +434,13 @@ Task<Status> ChunkStore::punch_unused_ranges(SegmentId segment) {
 }
 
 Task<Status> ChunkStore::relocate_chunk(ChunkReference chunk) {
-  auto copy = co_await run_blocking(components_->maintenance_pool, [=, this] {
-    return components_->read_location(chunk, Components::read_verified_chunk);
-  });
+  auto copy = co_await run_blocking(
+      components_->maintenance_pool, [=, this]() -> Result<Components::VerifiedChunk> {
+        ASSIGN_OR_RETURN(auto verified,
+                         components_->read_location(chunk, Components::read_verified_chunk));
+        ASSIGN_OR_RETURN(verified.label, components_->index.find_label(chunk));
+        return verified;
+      });
   if (has_error(copy, ErrorCode::kNotFound)) co_return Status();
   if (!copy) {
     components_->report_damaged_chunk(chunk);
@@ -427,7 +448,8 @@ Task<Status> ChunkStore::relocate_chunk(ChunkReference chunk) {
   }
   record_coverage("chunk.relocation");
   co_return co_await components_->writer->append_chunk(
-      chunk, std::move(copy->data), WritePurpose::kRelocation, std::move(copy->checksums));
+      chunk, std::move(copy->data), std::move(copy->label), WritePurpose::kRelocation,
+      std::move(copy->checksums));
 }
 
 }  // namespace reelfs::chunk

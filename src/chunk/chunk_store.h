@@ -38,12 +38,17 @@ class ChunkStore {
 
   // Stores `data` durably, in place of an existing copy. Fails with kNoSpace rather than use the
   // reserve, and with kUnavailable if the backlog is full.
-  Task<Status> write_chunk(ChunkReference chunk, Bytes data);
+  Task<Status> write_chunk(ChunkReference chunk, Bytes data,
+                           std::optional<ChunkLabel> label = std::nullopt);
   // The same, but get_write_count omits it, and `purpose` may allow a part of the reserve.
-  Task<Status> write_restored_chunk(ChunkReference chunk, Bytes data, WritePurpose purpose);
+  Task<Status> write_restored_chunk(ChunkReference chunk, Bytes data, WritePurpose purpose,
+                                    std::optional<ChunkLabel> label = std::nullopt);
   [[nodiscard]] WriteProgress get_write_progress(const ChunkReference& chunk);
   // Verifies the checksums of the blocks that it reads. Fails with kNotFound or kCorruptData.
   Task<Result<Bytes>> read_chunk(ChunkReference chunk, uint32_t offset, uint32_t length);
+  // See ChunkIndex for both.
+  Task<Result<std::optional<ChunkLabel>>> find_label(ChunkReference chunk);
+  Task<Result<std::vector<LabelledChunk>>> find_labelled_chunks(std::vector<FileWindow> windows);
   // Reads from the device, and not from the page cache.
   Task<CopyState> verify_chunk(ChunkReference chunk);
   // Compares the size of every segment file with the index; see SegmentChecker.

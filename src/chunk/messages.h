@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "chunk/chunk_label.h"
 #include "chunk/chunk_reference.h"
 #include "chunk/chunk_usage.h"
 #include "chunk/digest.h"
@@ -35,6 +36,8 @@ struct WriteChunkRequest {
   Bytes data;
   DiskIndex disk;
   std::vector<DiskIndex> member_disks;
+  // From feature version 4.
+  std::optional<ChunkLabel> label;
 };
 
 struct WriteProgress {

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "chunk/chunk_label.h"
 #include "chunk/erasure/stripe.h"
 #include "rpc/method.h"
 #include "topology/cluster_map.h"
@@ -27,6 +28,8 @@ struct RewriteChunksRequest {
   WriteEpoch epoch;
   std::vector<ChunkSlice> slices;
   StorageClass storage_class = StorageClass::kBulkEncoded;
+  // Of the concatenation. From feature version 4.
+  std::optional<ChunkLabel> label;
 };
 
 }  // namespace reelfs::chunk

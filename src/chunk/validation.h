@@ -27,4 +27,9 @@ inline Status check_list_length(size_t length) {
                     kMaximumListLength);
 }
 
+inline Status check_label(const ChunkLabel& label) {
+  if (label.ranges.empty()) return make_error(ErrorCode::kInvalidArgument, "label.ranges is empty");
+  return check_list_length(label.ranges.size());
+}
+
 }  // namespace reelfs::chunk

@@ -46,6 +46,7 @@ Controller::Controller(storage::ReplicaSet& replicas, ShardRouter& router,
   register_handler<CreateSnapshotRequest>(PeerRole::kAdministrator);
   register_handler<ChangeSnapshotsRequest>(PeerRole::kAdministrator);
   register_handler<AnnounceRecoveryRequest>(PeerRole::kAdministrator);
+  register_handler<FinishRecoveryRequest>(PeerRole::kAdministrator);
   const auto on_change = [this](const auto& leadership) { update_leader(leadership); };
   replicas.add_observer({on_change, on_change});
 }

@@ -49,6 +49,7 @@ class Leader {
   Task<Result<MapVersion>> handle_request(CreateSnapshotRequest request);
   Task<Result<MapVersion>> handle_request(ChangeSnapshotsRequest request);
   Task<Result<MapVersion>> handle_request(AnnounceRecoveryRequest request);
+  Task<Result<MapVersion>> handle_request(FinishRecoveryRequest request);
   Task<Result<rpc::Empty>> handle_request(RevokeCredentialRequest request);
   Task<Result<uint32_t>> handle_request(GetShardCountRequest request);
 

@@ -170,13 +170,28 @@ struct ChangeExportsRequest {
   CommandId command;
 };
 
-// Changes ClusterMap::recovery_nonce.
+// Precedes the forced recovery of metadata shards, each of which it permits once. Changes
+// ClusterMap::recovery_nonce and maximum_recovery_epoch, and sets awaits_link_repair.
 struct AnnounceRecoveryRequest {
   static constexpr MethodId kMethod{564};
   using Response = MapVersion;
 
-  // Replaces ClusterMap::lost_shards.
+  // Sent by release 0.4.0, and not read.
   std::vector<ShardId> lost_shards;
+  // Of the replicas that answer. From feature version 4.
+  uint64_t highest_recovery_epoch = 0;
+  // The node on which each shard will continue. The map must list it, or no caller would find the
+  // leader. From feature version 4.
+  std::map<ShardId, NodeId> survivors;
+};
+
+// Clears ClusterMap::awaits_link_repair. From feature version 4.
+struct FinishRecoveryRequest {
+  static constexpr MethodId kMethod{684};
+  using Response = MapVersion;
+
+  // From before the repair. The request fails if the map has another one.
+  uint64_t recovery_nonce = 0;
 };
 
 }  // namespace reelfs::controller

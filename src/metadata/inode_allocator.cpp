@@ -34,8 +34,10 @@ uint64_t compute_counter_limit(uint64_t counter) {
 
 }  // namespace
 
-void skip_discarded_inode_numbers(storage::View& view) {
-  const uint64_t counter = load_inode_counter(view);
+void skip_discarded_inode_numbers(storage::View& view, uint64_t missed_epoch_count) {
+  uint64_t counter = load_inode_counter(view);
+  for (; missed_epoch_count > 0; --missed_epoch_count)
+    counter += 2 * (compute_counter_limit(counter) - counter);
   const uint64_t limit = compute_counter_limit(counter);
   // The discarded entries can include such a skip. The random part makes this one differ.
   const uint64_t next = limit + (get_loop().generate_random() % (limit - counter + 1));

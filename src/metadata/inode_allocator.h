@@ -22,7 +22,8 @@ using InodeRanges = absl::flat_hash_map<ShardId, InodeRange>;
 inline constexpr uint64_t kMaximumDiscardedIdentifierCount = uint64_t{1} << 32;
 
 // Advances the counter past the numbers that the entries lost in a forced recovery may have issued.
-void skip_discarded_inode_numbers(storage::View& view);
+// Those entries include the skips of `missed_epoch_count` earlier recoveries.
+void skip_discarded_inode_numbers(storage::View& view, uint64_t missed_epoch_count);
 
 // Issues inode numbers from ranges that their shards have logged, so that none is issued twice.
 class InodeAllocator {

@@ -30,6 +30,8 @@ enum class Table : uint8_t {
   kInodeLimit = 17,          // none: uint64_t
   kLink = 18,                // inode, link id without its flag: the link's directory
   kLinkBackfill = 19,        // none: BackfillCursor
+  kIncompleteBlock = 24,     // inode, block index: rpc::Empty
+  kMixedFile = 25,           // inode: rpc::Empty
   // Tables 32 to 63 belong to file content, locks and extended attributes; 64 to 95 to sessions.
   kInlineData = 32,          // inode: the bytes, not encoded
   kBlock = 33,               // inode, block index: ExtentList
@@ -44,6 +46,9 @@ enum class Table : uint8_t {
   kChangedWindow = 44,       // inode, window index: uint64_t
   kEncoderState = 45,        // none: EncoderState
   kTruncatedInlineRow = 46,  // inode: rpc::Empty
+  kLastRewrite = 47,         // none: RewriteStamp
+  kRewrite = 48,             // inode, random number: RewriteRow
+  kChunkRecovery = 49,       // none: ChunkRecoveryRow
   kSessionCounter = 64,      // none: uint64_t
   kSession = 65,             // session: SessionRow
   kExpiredSessions = 66,     // home shard: IntervalSet

@@ -47,9 +47,6 @@ RequestHistory load_request_history(LeaderContext& leader, storage::View& view,
 Status check_recovery_fence(LeaderContext& leader, SessionId session) {
   const ShardId home_shard = get_home_shard(session);
   if (!leader.get_expired_sessions().get_unfenced_home_shards().contains(home_shard)) return {};
-  // A lost shard ends no session, and has created none since the recovery.
-  if (std::ranges::count(leader.get_router().get_map().lost_shards, home_shard) > 0)
-    return make_error(ErrorCode::kSessionExpired);
   return make_error(ErrorCode::kUnavailable,
                     "shard {} waits for shard {} to end its sessions after a forced recovery",
                     leader.get_shard_id(), home_shard);

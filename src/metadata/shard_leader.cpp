@@ -26,7 +26,7 @@ ShardLeader::ShardLeader(LaneResources& lane, std::shared_ptr<storage::Leadershi
       inode_allocator_(std::make_unique<InodeAllocator>(*this, lane.remote_inode_ranges)),
       partitions_(std::make_unique<PartitionManager>(*this, *coordinator_)),
       directory_reader_(std::make_unique<DirectoryReader>(*this)),
-      files_(std::make_unique<file::LeaderState>(*this, lane.chunk_client)),
+      files_(std::make_unique<file::LeaderState>(*this, leases_, lane.chunk_client)),
       sessions_(std::make_unique<session::LeaderState>(*this, *files_)),
       nfs_(std::make_unique<nfs::LeaderState>(*this, lane.directory_router,
                                               sessions_->get_registry())),

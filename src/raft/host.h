@@ -72,6 +72,11 @@ class Host {
   // before this process started, so that no rollback can have erased a replica. A majority of such
   // voters elects a leader without the others.
   virtual Status start_group(ShardId shard, std::vector<Member> voters, bool is_verified) = 0;
+  // Makes this node the only voter of a group that has lost every replica, with an empty log.
+  // `recovery_epoch` must exceed all that the group has had. Fails with kUnavailable while the
+  // state of an earlier replica is being destroyed.
+  virtual Status restart_empty_group(ShardId shard, uint64_t recovery_epoch,
+                                     std::vector<NodeId> target_nodes) = 0;
   // Destroys the replica of a group whose members have all changed while it was unreachable, so
   // that nobody reports its removal. `committed_position` is an entry at which this member is known
   // not to belong to the group. Has no effect if the replica's log is more up to date than that.

@@ -6,6 +6,7 @@ namespace reelfs::server {
 namespace {
 
 constexpr Duration kMaximumRequestWaitTime = 10s;
+constexpr Duration kRestartRetryDelay = 100ms;
 // A page occupies the lane for well under a millisecond.
 constexpr size_t kPageRowLimit = 1024;
 constexpr size_t kPageByteLimit = size_t{2} << 20;
@@ -46,6 +47,7 @@ ReplicaService::ReplicaService(ShardRouter& router, storage::ReplicaSet& replica
   register_handler<GetDigestRequest>(PeerRole::kAdministrator);
   register_handler<AvoidLeadershipRequest>(PeerRole::kNode);
   register_handler<ForceRecoveryRequest>(PeerRole::kAdministrator);
+  register_handler<RestartEmptyShardRequest>(PeerRole::kAdministrator);
   replicas_.add_observer({.on_gained = [this](const auto& leadership) {
     router_.set_leader(leadership->get_shard_id(), router_.get_own_node());
     leadership_gained_.notify_all();
@@ -137,6 +139,27 @@ Task<Result<rpc::Empty>> ReplicaService::handle_request(ForceRecoveryRequest req
   }
   CO_RETURN_IF_ERROR(group->force_recovery());
   co_return rpc::Empty{};
+}
+
+Task<Result<rpc::Empty>> ReplicaService::handle_request(RestartEmptyShardRequest request) {
+  const TimePoint deadline = get_loop().get_time() + kMaximumRequestWaitTime / 2;
+  while (true) {
+    const ClusterMap& map = router_.get_map();
+    const ShardInfo* shard = map.find_shard(request.shard);
+    if (shard == nullptr || request.shard == kControllerShard || !map.awaits_link_repair ||
+        request.recovery_epoch != map.maximum_recovery_epoch) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "map version {} of node {} has no recovery_epoch {} for shard {}",
+                           map.version, router_.get_own_node(), request.recovery_epoch,
+                           request.shard);
+    }
+    const Status status = replicas_.get_host().restart_empty_group(
+        request.shard, request.recovery_epoch, shard->replicas);
+    if (status) co_return rpc::Empty{};
+    if (!has_error(status, ErrorCode::kUnavailable) || get_loop().get_time() >= deadline)
+      co_return make_error(status.error());
+    co_await sleep_for(kRestartRetryDelay);
+  }
 }
 
 }  // namespace reelfs::server

@@ -26,6 +26,7 @@ class ReplicaService {
   Task<Result<storage::RowDigest>> handle_request(GetDigestRequest request);
   Task<Result<rpc::Empty>> handle_request(AvoidLeadershipRequest request);
   Task<Result<rpc::Empty>> handle_request(ForceRecoveryRequest request);
+  Task<Result<rpc::Empty>> handle_request(RestartEmptyShardRequest request);
 
   ShardRouter& router_;
   storage::ReplicaSet& replicas_;

@@ -96,4 +96,14 @@ struct ForceRecoveryRequest {
   ShardId shard;
 };
 
+// To the shard's lane of any node. See raft::Host::restart_empty_group. From feature version 4.
+struct RestartEmptyShardRequest {
+  static constexpr MethodId kMethod{685};
+  using Response = rpc::Empty;
+
+  ShardId shard;
+  // Must equal the receiver's ClusterMap::maximum_recovery_epoch.
+  uint64_t recovery_epoch = 0;
+};
+
 }  // namespace reelfs::server

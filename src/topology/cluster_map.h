@@ -125,10 +125,15 @@ struct ClusterMap {
   uint64_t export_change_count = 0;
   // For the capabilities of resent mutations. Oldest first.
   std::vector<FormerExport> former_exports;
-  // The shards that had no surviving replica in the last forced recovery.
+  // Written by release 0.4.0, and not read.
   std::vector<ShardId> lost_shards;
   // True once every inode has the directories of its links. From feature version 4.
   bool has_link_directories = false;
+  // No metadata shard has had a higher raft::get_recovery_epoch. From feature version 4.
+  uint64_t maximum_recovery_epoch = 0;
+  // True from a forced recovery until the link counts have been repaired. An inode without links
+  // can have an entry meanwhile, so none is reclaimed. From feature version 4.
+  bool awaits_link_repair = false;
 
   // Returns nullptr for an unknown shard.
   [[nodiscard]] const ShardInfo* find_shard(ShardId shard) const {

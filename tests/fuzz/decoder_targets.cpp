@@ -153,7 +153,7 @@ bool run_chunk_segment(std::string_view input) {
       write_input_file(simulator.get_test_process().get_data_disk(), "segment", content);
   const auto batch = chunk::read_batch(*file, chunk::SegmentId(1), 0);
   if (!batch || !*batch) return false;
-  for (const auto& [reference, location] : (*batch)->chunks) {
+  for (const auto& [reference, location, label] : (*batch)->chunks) {
     const uint32_t offset = location.size / 2;
     const auto data = chunk::read_verified_range(*file, location, offset, location.size - offset);
     REELFS_CHECK(!data || data->size() == location.size - offset, "a read has the wrong size");

@@ -1,6 +1,8 @@
 #include "simulation/simulated_cluster.h"
 
 #include "admin/maintenance.h"
+#include "admin/map_change.h"
+#include "controller/requests.h"
 #include "runtime/simulated/record_network.h"
 #include "server/data_directory.h"
 #include "storage/simulated_store.h"
@@ -146,6 +148,12 @@ Status SimulatedCluster::wait_until_healthy(Duration timeout) {
     return make_error(ErrorCode::kTimeout, "the cluster is not healthy at {} s:\n{}", deadline / 1s,
                       status ? admin::format_status_text(*status) : describe_error(status.error()));
   }
+}
+
+Status SimulatedCluster::finish_recovery() {
+  return simulator_.run_task(admin::change_cluster_map(
+      *admin_connection_,
+      controller::FinishRecoveryRequest{admin_connection_->get_map().recovery_nonce}));
 }
 
 admin::FsckReport SimulatedCluster::run_fsck() {

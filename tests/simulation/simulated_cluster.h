@@ -86,6 +86,8 @@ class SimulatedCluster {
   Result<admin::ClusterStatus> collect_status();
   // The error describes the last status.
   Status wait_until_healthy(Duration timeout = 2min);
+  // Ends a forced recovery as repair_recovered_tree does, but repairs nothing that a test checks.
+  Status finish_recovery();
   // Both require an earlier successful collect_status.
   admin::FsckReport run_fsck();
   admin::ClusterConnection& get_admin_connection() { return *admin_connection_; }

@@ -25,3 +25,5 @@ and none without any retention (one run each). On its disks of 500 MiB, the reta
 **Remains.** Repeated compactions of one part of a file can exhaust its limit. `recover` then loses other parts that were compacted later
 (`KnownIssueRepeatedlyCompactedFileSurvivesARecovery`). By reading, files that are all overwritten in this way can still fill a degraded cluster if they take a third of it.
 `KnownIssueOverwritesWithoutAVoterLeaveTheAvailableSpace` shows the `ENOSPC`, which does not occur with all voters running.
+
+**Fixed from feature version 4** by [a new design](../../design/chunk-labels.md). The expected failures named above became regression tests.

@@ -1,4 +1,4 @@
-# `fsck` reports a readable last copy as lost (open)
+# `fsck` reports a readable last copy as lost
 
 **Found by** [reading](../../reviews/storage-leads.md), and then shown in the simulation. It was not run on real processes.
 
@@ -10,3 +10,5 @@
 [left the cluster degraded](lost-data-procedure-never-finishes.md), so it was undone.
 
 **Test.** `CorruptBlockTest.KnownIssueFsckIgnoresAnUnreferencedCorruptBlockOfTheLastCopy`.
+
+**Fixed from feature version 4** by [a new design](../../design/chunk-labels.md). The expected failures named above became regression tests.

@@ -1,4 +1,4 @@
-# A lock taken after a recovery is never released (open)
+# A lock taken after a recovery is never released
 
 **Found by** the independent retest of the operator's tools. [The expiry of a lost home shard's sessions](lost-home-shard-blocks-mount.md), f13adecf, caused it.
 
@@ -18,3 +18,5 @@ That released the locks, but [could lose data](recover-leaves-holder-unfenced.md
 **Message.** `recover` said that it releases the locks of all sessions. It now names this exception.
 
 **Test.** `PartialRecoveryTest.KnownIssueLockTakenAfterTheRecoveryIsReleased`. Without its write, the second session gets the lock.
+
+**Fixed from feature version 4** by [a new design](../../design/chunk-labels.md). The expected failures named above became regression tests.

@@ -17,3 +17,5 @@ no mount blocked any more. 3 or 4 of 16 got `EIO`, and wrote successfully after 
 
 **Remains.** By reading, the locks of these sessions are never released, and NFS clients of that shard wait, like all calls that [need a lost shard](recover-without-survivor.md).
 This fix also made [new locks of these sessions permanent](lock-after-recover-stays-held.md).
+
+**Fixed from feature version 4** by [a new design](../../design/chunk-labels.md). The expected failures named above became regression tests.

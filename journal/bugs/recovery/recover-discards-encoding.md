@@ -14,3 +14,5 @@
 
 **Remains.** A survivor that had already been replaced (`KnownIssueFileSurvivesARecoveryFromAReplacedReplica`). Protecting it would keep every old chunk for as long as a dead node may return.
 Rewrites in progress, hung disks and compactions were [fixed later](recover-from-hung-replica.md).
+
+**Fixed from feature version 4** by [a new design](../../design/chunk-labels.md). The expected failures named above became regression tests.

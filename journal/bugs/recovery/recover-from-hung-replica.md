@@ -26,3 +26,5 @@ which hold all copies of about two files.
 **Remains.** A survivor that had been replaced; compactions and the windows in progress in a cluster that is 95% full, or below feature version 3.
 Data that clients overwrote or removed in the discarded entries is deleted as before.
 `KnownIssueCompactedDataSurvivesARecoveryInAnAlmostFullCluster` and `KnownIssueCompactedDataSurvivesARecoveryDuringAnUpgrade` show the lost compactions.
+
+**Fixed from feature version 4** by [a new design](../../design/chunk-labels.md). The expected failures named above became regression tests.

@@ -10,3 +10,5 @@
 **Test.** `RecoveryPlanTest.ShardWithoutASurvivorDoesNotPreventTheRecoveryOfOthers`, which failed without the fix.
 
 **Remains.** Calls that need a shard without a survivor wait, and no command replaces that shard (`KnownIssueCallToAShardWithoutASurvivorReturns`). Nothing is recovered if the controller has no survivor.
+
+**Fixed from feature version 4** by [a new design](../../design/chunk-labels.md). The expected failures named above became regression tests.

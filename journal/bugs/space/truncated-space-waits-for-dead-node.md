@@ -1,4 +1,4 @@
-# Truncated data is not freed while a node is down (open)
+# Truncated data is not freed while a node is down
 
 **Found by** the independent retest of [the pause of rewrites](../recovery/recover-discards-encoding.md), which caused it.
 
@@ -16,3 +16,5 @@ and the absent replica knows those bytes only by these chunks. Three designs wer
 The delay is therefore the cost of that fix.
 
 **Test.** `tests/known_bugs/recovery/truncated_space_waits_for_dead_node.py` expects the failure.
+
+**Fixed from feature version 4** by [a new design](../../design/chunk-labels.md). The expected failures named above became regression tests.

@@ -18,6 +18,10 @@ Task<Status> check_sessions(Context& context);
 Task<Status> check_replicas(Context& context);
 // Every member of its group has an intact copy of each chunk of a live file or a snapshot.
 Task<Status> check_chunks(Context& context);
+// Reports ClusterMap::awaits_link_repair, or clears it in a repair. Follows check_tree.
+Task<Status> check_link_repair(Context& context);
+// Turns each kMixedContent into a repair, after which it is not reported again.
+Task<> acknowledge_mixed_files(Context& context);
 // Appends one path of Finding::file to each description, unless only snapshots have the file.
 Task<Status> add_paths_to_findings(Context& context);
 

@@ -4,10 +4,11 @@
 #include <ranges>
 
 #include "admin/fsck/checks.h"
+#include "admin/fsck/repair.h"
 #include "chunk/erasure/stripe.h"
 #include "chunk/inspection.h"
 #include "chunk/store/segment_format.h"
-#include "metadata/content/content_rows.h"
+#include "metadata/maintenance/rewrite_rows.h"
 #include "metadata/snapshot/history.h"
 
 namespace reelfs::admin::fsck {
@@ -31,23 +32,29 @@ struct ChunkUse {
   Finding finding;
 };
 
-// Returns nullopt if the result depends on which blocks are corrupt.
-std::optional<bool> is_chunk_lost(const ChunkUse& use,
-                                  const std::vector<chunk::CopyReport>& copies) {
+// Returns kDegradedChunk if the chunk can be rebuilt, or may be when absent disks return.
+Task<DamageKind> classify_damage(ClusterConnection& connection, const ChunkUse& use,
+                                 const std::vector<chunk::CopyReport>& copies) {
   const ptrdiff_t required_count = chunk::is_stripe(use.chunk) ? use.chunk.data_fragment_count : 1;
   const auto possible_count = std::ranges::count(copies, true, &chunk::CopyReport::may_exist);
-  if (possible_count >= required_count) return false;
-  // A read combines corrupt parts whose damage is in different blocks.
+  if (possible_count >= required_count) co_return DamageKind::kDegradedChunk;
   const auto corrupt_count =
       std::ranges::count(copies, chunk::CopyState::kCorrupt, &chunk::CopyReport::state);
-  const bool may_combine = use.chunk.size > required_count * chunk::kBlockSize &&
-                           possible_count + corrupt_count > required_count;
-  if (may_combine) return std::nullopt;
-  return true;
+  if (use.chunk.size <= chunk::kBlockSize || possible_count + corrupt_count == 0)
+    co_return DamageKind::kUnreadableChunk;
+  // A read needs only the blocks in use, and combines parts whose damage is in different blocks.
+  const auto has_lost_block = [&](std::vector<chunk::ChunkSlice> slices) {
+    return chunk::has_lost_block(connection.get_router().get_endpoint(), connection.share_map(),
+                                 std::move(slices), copies);
+  };
+  if (co_await has_lost_block(use.slices)) co_return DamageKind::kUnreadableChunk;
+  const std::vector<chunk::ChunkSlice> whole_chunk = {{use.chunk, 0, use.chunk.size}};
+  if (co_await has_lost_block(whole_chunk)) co_return DamageKind::kPartlyCorruptChunk;
+  co_return DamageKind::kDegradedChunk;
 }
 
 std::optional<Finding> check_copies(const ChunkUse& use,
-                                    const std::vector<chunk::CopyReport>& copies, bool is_lost) {
+                                    const std::vector<chunk::CopyReport>& copies, DamageKind kind) {
   constexpr std::array kStateNames = {"intact", "missing", "corrupt", "unreachable"};
   bool is_damaged = copies.empty();
   std::optional<NodeId> unreachable_node;
@@ -67,7 +74,7 @@ std::optional<Finding> check_copies(const ChunkUse& use,
   }
   if (is_damaged) {
     return Finding{
-        is_lost ? DamageKind::kUnreadableChunk : DamageKind::kDegradedChunk,
+        kind,
         fmt::format("chunk {:016x} of inode {}, near offset {}, in group {}{}", use.chunk.id.nonce,
                     use.chunk.id.inode,
                     metadata::Key::parse_integer(use.block_key, 1) * metadata::file::kBlockSize,
@@ -83,11 +90,14 @@ std::optional<Finding> check_copies(const ChunkUse& use,
 // or is new, or because the chunk was overwritten and collected.
 class ChunkCheck {
  public:
-  ChunkCheck(Context& context, ShardId shard) : context_(context), shard_(shard) {}
+  ChunkCheck(Context& context, ShardId shard, bool repairs_damage)
+      : context_(context), shard_(shard), repairs_damage_(repairs_damage) {}
 
   Task<Status> check_blocks() {
     using metadata::Key;
     using metadata::Table;
+    CO_ASSIGN_OR_RETURN(const bool is_recovering, co_await check_recovery());
+    if (is_recovering) co_return Status();
     // The history is last, so the scan finds the rows that enter it meanwhile.
     for (const Key prefix : std::array{Key(Table::kBlock), Key(Table::kHistory, Table::kBlock)}) {
       CO_RETURN_IF_ERROR(co_await context_.scan_range_pages(
@@ -99,6 +109,7 @@ class ChunkCheck {
       co_await sleep_for(context_.get_options().recheck_delay);
       CO_RETURN_IF_ERROR(co_await context_.get_connection().refresh_map());
       co_await verify_chunks(std::exchange(suspects_, {}));
+      if (repairs_damage_) co_await replace_partly_corrupt_chunks();
       CO_RETURN_IF_ERROR(co_await drop_unreferenced_suspects());
       if (get_loop().get_time() >= deadline) break;
     }
@@ -112,6 +123,58 @@ class ChunkCheck {
   }
 
  private:
+  // Returns true if the shard has yet to check its blocks after a forced recovery.
+  Task<Result<bool>> check_recovery() {
+    CO_ASSIGN_OR_RETURN(const auto recovery,
+                        co_await context_.read_row<metadata::file::ChunkRecoveryRow>(
+                            shard_, metadata::Key(metadata::Table::kChunkRecovery), 0));
+    if (recovery && recovery->next_block) {
+      context_.add_finding(DamageKind::kUnfinishedRecovery,
+                           fmt::format("shard {} is still checking its file data", shard_));
+      co_return true;
+    }
+    const auto report_mixed_file = [this](std::string_view key, rpc::Empty) {
+      const InodeId inode(metadata::Key::parse_integer(key, 0));
+      context_.add_finding(
+          DamageKind::kMixedContent,
+          fmt::format("inode {} may have only part of the changes that a forced recovery discarded",
+                      inode),
+          inode);
+    };
+    CO_RETURN_IF_ERROR(co_await context_.scan_table<rpc::Empty>(shard_, metadata::Table::kMixedFile,
+                                                                1, report_mixed_file));
+    co_return false;
+  }
+
+  Task<> replace_partly_corrupt_chunks() {
+    for (const ChunkUse& use : suspects_) {
+      if (use.finding.kind != DamageKind::kPartlyCorruptChunk || use.epoch != kLiveEpoch) continue;
+      const Result<bool> is_replaced = co_await context_.get_connection().get_router().call_leader(
+          shard_,
+          metadata::repair::ReplaceChunkRequest{use.chunk,
+                                                metadata::Key::parse_integer(use.block_key, 1)},
+          kShardCallTimeout);
+      if (!is_replaced) {
+        context_.report_progress(fmt::format("a repair on shard {} failed: {}", shard_,
+                                             describe_error(is_replaced.error())));
+      } else if (*is_replaced) {
+        context_.record_repair(fmt::format("inode {}: copied its data out of chunk {:016x}",
+                                           use.chunk.id.inode, use.chunk.id.nonce));
+      }
+    }
+  }
+
+  // The data of such a block is not known to be lost.
+  Task<Status> reclassify_incomplete_block(ChunkUse& use) {
+    const metadata::Key key = metadata::file::make_incomplete_block_key(
+        {use.chunk.id.inode, metadata::Key::parse_integer(use.block_key, 1)});
+    CO_ASSIGN_OR_RETURN(const auto row, co_await context_.read_row<rpc::Empty>(shard_, key, 2));
+    if (!row) co_return Status();
+    use.finding.kind = DamageKind::kUnfinishedRecovery;
+    use.finding.description += "; a disk that does not answer may have its data in another chunk";
+    co_return Status();
+  }
+
   Task<> check_page(std::vector<storage::Row> rows) {
     std::vector<ChunkUse> uses;
     // The versions of a block share most chunks. The newest one has the slices of all of them.
@@ -150,13 +213,8 @@ class ChunkCheck {
         connection.get_router().get_endpoint(), connection.get_map(), std::move(chunks),
         chunk::kDefaultInspectionTimeout, context_.get_options().maximum_scrub_age);
     for (size_t index = 0; index < uses.size(); ++index) {
-      std::optional<bool> is_lost = is_chunk_lost(uses[index], reports[index]);
-      if (!is_lost) {
-        is_lost = co_await chunk::has_lost_block(connection.get_router().get_endpoint(),
-                                                 connection.share_map(), uses[index].slices,
-                                                 reports[index]);
-      }
-      std::optional<Finding> finding = check_copies(uses[index], reports[index], *is_lost);
+      const DamageKind kind = co_await classify_damage(connection, uses[index], reports[index]);
+      std::optional<Finding> finding = check_copies(uses[index], reports[index], kind);
       if (!finding) continue;
       if (suspects_.size() == kMaximumSuspectChunkCount) {
         is_truncated_ = true;
@@ -170,6 +228,8 @@ class ChunkCheck {
   // A chunk that is referenced after it was found missing was referenced at that time too.
   Task<Status> drop_unreferenced_suspects() {
     for (ChunkUse& suspect : std::exchange(suspects_, {})) {
+      if (suspect.finding.kind == DamageKind::kUnreadableChunk)
+        CO_RETURN_IF_ERROR(co_await reclassify_incomplete_block(suspect));
       if (suspect.finding.kind != DamageKind::kUnchecked) {
         CO_ASSIGN_OR_RETURN(const bool is_referenced, co_await is_still_referenced(suspect));
         if (!is_referenced) continue;
@@ -217,12 +277,13 @@ class ChunkCheck {
 
   Context& context_;
   ShardId shard_;
+  bool repairs_damage_;
   std::vector<ChunkUse> suspects_;
   bool is_truncated_ = false;
 };
 
-Task<Status> check_shard_chunks(Context& context, ShardId shard) {
-  ChunkCheck check(context, shard);
+Task<Status> check_shard_chunks(Context& context, ShardId shard, bool repairs_damage) {
+  ChunkCheck check(context, shard, repairs_damage);
   co_return co_await check.check_blocks();
 }
 
@@ -230,11 +291,16 @@ Task<Status> check_shard_chunks(Context& context, ShardId shard) {
 
 Task<Status> check_chunks(Context& context) {
   context.begin_phase("reading file data");
+  const bool repairs_damage =
+      context.get_options().repairs_damage && check_can_repair(context) &&
+      context.get_connection().get_map().feature_version >= kFeatureVersion4;
   context.get_report().maximum_scrub_age = context.get_options().maximum_scrub_age;
   CO_RETURN_IF_ERROR(co_await context.visit_shards(
       context.get_connection().get_map().shards.size(),
-      [&](ShardId shard) { return check_shard_chunks(context, shard); }));
-  co_return co_await add_paths_to_findings(context);
+      [&](ShardId shard) { return check_shard_chunks(context, shard, repairs_damage); }));
+  CO_RETURN_IF_ERROR(co_await add_paths_to_findings(context));
+  if (repairs_damage) co_await acknowledge_mixed_files(context);
+  co_return Status();
 }
 
 }  // namespace reelfs::admin::fsck

@@ -36,6 +36,11 @@ void Context::add_finding(DamageKind kind, std::string description, InodeId file
   }
 }
 
+void Context::record_repair(std::string description) {
+  if (options_.report_repair) options_.report_repair(description);
+  report_.repairs.push_back(std::move(description));
+}
+
 void Context::report_progress(const std::string& line) const {
   if (options_.report_progress) options_.report_progress(line);
 }

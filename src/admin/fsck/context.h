@@ -50,6 +50,15 @@ class Context {
   [[nodiscard]] FsckReport& get_report() { return report_; }
   [[nodiscard]] RepairPlan& get_repair_plan() { return repair_plan_; }
 
+  // The map's recovery_nonce from before the first read of a row, if it had awaits_link_repair.
+  [[nodiscard]] std::optional<uint64_t> get_unrepaired_recovery_nonce() const {
+    return unrepaired_recovery_nonce_;
+  }
+  // True if two scans have found an inode with more entries than links, even one that is changing.
+  [[nodiscard]] bool may_have_surplus_names() const { return may_have_surplus_names_; }
+  void record_surplus_name() { may_have_surplus_names_ = true; }
+
+  void record_repair(std::string description);
   void add_finding(DamageKind kind, std::string description, InodeId file = {});
   // Includes the findings that the report omits.
   [[nodiscard]] bool has_finding(DamageKind kind) const { return found_kinds_.contains(kind); }
@@ -121,6 +130,10 @@ class Context {
 
   ClusterConnection& connection_;
   FsckOptions options_;
+  std::optional<uint64_t> unrepaired_recovery_nonce_ =
+      connection_.get_map().awaits_link_repair ? std::optional(connection_.get_map().recovery_nonce)
+                                               : std::nullopt;
+  bool may_have_surplus_names_ = false;
   FsckReport report_;
   std::set<DamageKind> found_kinds_;
   RepairPlan repair_plan_;

@@ -21,8 +21,6 @@ class RepairSender {
         [&](ShardId shard) { return send_shard_requests(shard, requests); });
   }
 
-  std::vector<std::string> take_descriptions() { return std::move(descriptions_); }
-
  private:
   template <typename Request>
   Task<Status> send_shard_requests(ShardId shard, const RequestsByShard<Request>& requests) {
@@ -33,9 +31,9 @@ class RepairSender {
         context_.report_progress(fmt::format("a repair on shard {} failed: {}", shard,
                                              describe_error(response.error())));
       } else if constexpr (std::is_same_v<typename Request::Response, LinkChanges>) {
-        record_repair(co_await describe_link_changes(request.inode, *response));
+        context_.record_repair(co_await describe_link_changes(request.inode, *response));
       } else if (*response) {
-        record_repair(describe_repair(shard, request));
+        context_.record_repair(describe_repair(shard, request));
       }
     }
     co_return Status();
@@ -53,11 +51,6 @@ class RepairSender {
       }
       co_await sleep_for(kRepairRetryDelay);
     }
-  }
-
-  void record_repair(std::string description) {
-    if (context_.get_options().report_repair) context_.get_options().report_repair(description);
-    descriptions_.push_back(std::move(description));
   }
 
   static std::string describe_repair(ShardId shard, const RepairPartitionRequest& request) {
@@ -95,7 +88,6 @@ class RepairSender {
 
   Context& context_;
   PathResolver paths_;
-  std::vector<std::string> descriptions_;
 };
 
 }  // namespace
@@ -122,7 +114,7 @@ Task<std::vector<std::string>> apply_repairs(Context& context) {
   co_await sender.send_requests(plan.links);
   co_await sender.send_requests(plan.blocks);
   co_await sender.send_requests(plan.sessions);
-  co_return sender.take_descriptions();
+  co_return std::exchange(context.get_report().repairs, {});
 }
 
 }  // namespace reelfs::admin::fsck

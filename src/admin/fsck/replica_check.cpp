@@ -17,6 +17,7 @@ void compare_digests(Context& context, ShardId shard, const std::vector<ReplicaD
   std::string details;
   for (const auto& [voter, digest] : replicas) {
     const NodeId node = voter.node;
+    if (!digest && !context.get_options().checks_redundancy) continue;
     if (!digest) {
       context.add_finding(
           DamageKind::kUnchecked,
@@ -44,7 +45,8 @@ Task<Status> check_shard_replicas(Context& context, ShardId shard) {
     if (attempt > 0) co_await sleep_for(context.get_options().recheck_delay);
     CO_ASSIGN_OR_RETURN(replicas, co_await server::fetch_replica_digests(
                                       context.get_connection().get_router(), shard));
-    if (std::ranges::all_of(replicas, has_digest)) break;
+    if (std::ranges::all_of(replicas, has_digest) || !context.get_options().checks_redundancy)
+      break;
   }
   compare_digests(context, shard, replicas);
   co_return Status();

@@ -120,8 +120,8 @@ Task<Result<RowHashes>> hash_witnesses(Context& context, const std::vector<Suspe
 
 // Keeps the suspects that are confirmed. Returns the directories whose split overlapped the round.
 Task<Result<std::set<InodeId>>> confirm_suspects(Context& context, const RowHashes& hashes_before,
-                                                 std::vector<Suspect>& suspects,
-                                                 EntriesByInode& entries) {
+                                                 TreeScan& first_scan, EntriesByInode& entries) {
+  std::vector<Suspect>& suspects = first_scan.suspects;
   // A split has logged all of its intents before it changes the layout, hence the order of the
   // reads.
   Activity before;
@@ -131,6 +131,9 @@ Task<Result<std::set<InodeId>>> confirm_suspects(Context& context, const RowHash
   CO_ASSIGN_OR_RETURN(const TreeScan scan, co_await scan_tree(context, entries));
   CO_RETURN_IF_ERROR(co_await read_intents(context, after));
   CO_RETURN_IF_ERROR(co_await read_layouts(context, after));
+  for (const InodeId inode : scan.inodes_with_surplus_names) {
+    if (first_scan.inodes_with_surplus_names.contains(inode)) context.record_surplus_name();
+  }
   std::set<std::string_view> descriptions;
   for (const Suspect& suspect : scan.suspects) descriptions.insert(suspect.finding.description);
   std::erase_if(suspects, [&](const Suspect& suspect) {
@@ -207,7 +210,7 @@ Task<Status> check_tree(Context& context) {
       CO_ASSIGN_OR_RETURN(hashes, co_await hash_witnesses(context, scan.suspects));
     }
     CO_ASSIGN_OR_RETURN(const std::set<InodeId> split_directories,
-                        co_await confirm_suspects(context, hashes, scan.suspects, entries));
+                        co_await confirm_suspects(context, hashes, scan, entries));
     if (round == 0) unstable_directories = split_directories;
     std::erase_if(unstable_directories,
                   [&](InodeId directory) { return !split_directories.contains(directory); });

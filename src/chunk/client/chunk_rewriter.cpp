@@ -58,7 +58,7 @@ Task<Result<std::vector<ChunkReference>>> ChunkRewriter::copy_slices(
   rewritten_bytes_ += data.size();
   if (should_force_path("chunk.delay_rewrite")) co_await sleep_for(kMaximumRewritePause);
   co_return co_await writer_.write_to_class(request.inode, request.epoch, request.storage_class,
-                                            std::move(data));
+                                            std::move(data), request.label);
 }
 
 }  // namespace reelfs::chunk

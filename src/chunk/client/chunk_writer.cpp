@@ -21,11 +21,13 @@ constexpr std::array kBulkFirst = {StorageClass::kBulkReplicated, StorageClass::
 
 }  // namespace
 
-Task<Result<ChunkReference>> ChunkWriter::write_chunk(InodeId inode, EpochSource epoch,
-                                                      Bytes data) {
+Task<Result<ChunkReference>> ChunkWriter::write_chunk(InodeId inode, EpochSource epoch, Bytes data,
+                                                      std::optional<ChunkLabel> label) {
   CO_RETURN_IF_ERROR(check_chunk_size(data.size()));
+  Write write{.inode = inode, .label = std::move(label)};
   CO_ASSIGN_OR_RETURN(const std::vector<ChunkReference> chunks,
-                      co_await write_data(inode, std::move(epoch), std::nullopt, std::move(data)));
+                      co_await admit_and_write(std::move(write), std::move(epoch),
+                                               /*prefers_stripes=*/false, std::move(data)));
   co_return chunks.front();
 }
 
@@ -83,20 +85,24 @@ bool ChunkWriter::has_complete_group(StorageClass storage_class) {
   return code && selector_.select_encoded_group(*code, WriteQuorum::kAllMembers, {});
 }
 
-Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_to_class(InodeId inode,
-                                                                      WriteEpoch epoch,
-                                                                      StorageClass storage_class,
-                                                                      Bytes data) {
-  return admit_and_write(
-      {.inode = inode, .quorum = WriteQuorum::kAllMembers, .required_class = storage_class}, epoch,
-      storage_class == StorageClass::kBulkEncoded, std::move(data));
+Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_to_class(
+    InodeId inode, WriteEpoch epoch, StorageClass storage_class, Bytes data,
+    std::optional<ChunkLabel> label) {
+  return admit_and_write({.inode = inode,
+                          .quorum = WriteQuorum::kAllMembers,
+                          .required_class = storage_class,
+                          .label = std::move(label)},
+                         epoch, storage_class == StorageClass::kBulkEncoded, std::move(data));
 }
 
-Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_parts(Bytes data, size_t part_size,
+Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_parts(Write write, Bytes data,
+                                                                   size_t part_size,
                                                                    PartWriter write_part) {
   std::vector<Task<Result<ChunkReference>>> writes;
   for (size_t offset = 0; offset < data.size(); offset += part_size) {
-    writes.push_back(write_part(data.get_slice(offset, part_size)));
+    Write part = write;
+    if (write.label) part.label = clip_label(*write.label, offset, part_size);
+    writes.push_back(write_part(std::move(part), data.get_slice(offset, part_size)));
   }
   const std::vector<Result<ChunkReference>> results = co_await wait_for_all(std::move(writes));
   std::vector<ChunkReference> chunks;
@@ -109,8 +115,8 @@ Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_parts(Bytes data, s
 
 Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_replicated_chunks(Write write,
                                                                                Bytes data) {
-  return write_parts(std::move(data), kMaximumChunkSize,
-                     std::bind_front(&ChunkWriter::write_copies, this, write));
+  return write_parts(std::move(write), std::move(data), kMaximumChunkSize,
+                     std::bind_front(&ChunkWriter::write_copies, this));
 }
 
 Task<Result<ChunkReference>> ChunkWriter::write_copies(Write write, Bytes data) {
@@ -135,8 +141,8 @@ Task<Result<ChunkReference>> ChunkWriter::write_copies(Write write, Bytes data) 
     const ChunkReference chunk{{write.inode, write.epoch, get_loop().generate_random()},
                                *group,
                                static_cast<uint32_t>(data.size())};
-    const std::shared_ptr<WriteAttempt> attempt =
-        co_await group_writer_.write_to_group(chunk, {&data, 1}, write.quorum, exclusions);
+    const std::shared_ptr<WriteAttempt> attempt = co_await group_writer_.write_to_group(
+        chunk, {&data, 1}, write.label, write.quorum, exclusions);
     if (attempt->is_complete()) co_return chunk;
     if (write.quorum == WriteQuorum::kDurable && group_writer_.is_acceptable(*attempt) &&
         (get_loop().get_time() >= write.deadline ||
@@ -160,12 +166,16 @@ Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_stripes(Write write
   const size_t stripe_count =
       1 + (data.size() - 1) / (size_t{code->data_count} * kMaximumChunkSize);
   const size_t stripe_size = 1 + (data.size() - 1) / stripe_count;
-  auto writes = write_parts(std::move(data), stripe_size,
-                            std::bind_front(&ChunkWriter::write_stripe, this, write, *code));
+  auto writes = write_parts(std::move(write), std::move(data), stripe_size,
+                            std::bind_front(&ChunkWriter::write_stripe, this, *code));
   co_return co_await writes;
 }
 
-Task<Result<ChunkReference>> ChunkWriter::write_stripe(Write write, ErasureCode code, Bytes data) {
+Task<Result<ChunkReference>> ChunkWriter::write_stripe(ErasureCode code, Write write, Bytes data) {
+  if (write.label) {
+    write.label->stripe_size = static_cast<uint32_t>(data.size());
+    write.label->data_fragment_count = code.data_count;
+  }
   std::vector<Bytes> fragments;
   WriteExclusions exclusions;
   Error last_error{ErrorCode::kUnavailable};
@@ -181,8 +191,8 @@ Task<Result<ChunkReference>> ChunkWriter::write_stripe(Write write, ErasureCode 
                                 static_cast<uint32_t>(data.size()),
                                 ChunkEncoding::kReedSolomon,
                                 code.data_count};
-    const std::shared_ptr<WriteAttempt> attempt =
-        co_await group_writer_.write_to_group(stripe, fragments, write.quorum, exclusions);
+    const std::shared_ptr<WriteAttempt> attempt = co_await group_writer_.write_to_group(
+        stripe, fragments, write.label, write.quorum, exclusions);
     if (group_writer_.is_acceptable(*attempt) &&
         (attempt->is_complete() || write.quorum == WriteQuorum::kDurable)) {
       record_coverage(attempt->is_complete() ? "chunk.stripe_written" : "chunk.degraded_stripe");

@@ -16,7 +16,8 @@ class ChunkWriter {
         outstanding_bytes_(options.outstanding_write_bytes) {}
 
   // See ChunkClient.
-  Task<Result<ChunkReference>> write_chunk(InodeId inode, EpochSource epoch, Bytes data);
+  Task<Result<ChunkReference>> write_chunk(InodeId inode, EpochSource epoch, Bytes data,
+                                           std::optional<ChunkLabel> label);
   Task<Result<std::vector<ChunkReference>>> write_data(InodeId inode, EpochSource epoch,
                                                        std::optional<uint64_t> file_offset,
                                                        Bytes data);
@@ -25,7 +26,8 @@ class ChunkWriter {
   bool has_complete_group(StorageClass storage_class);
   // Stores `data` on all members of groups of `storage_class`, and returns its parts in order.
   Task<Result<std::vector<ChunkReference>>> write_to_class(InodeId inode, WriteEpoch epoch,
-                                                           StorageClass storage_class, Bytes data);
+                                                           StorageClass storage_class, Bytes data,
+                                                           std::optional<ChunkLabel> label);
 
  private:
   struct Write {
@@ -37,20 +39,22 @@ class ChunkWriter {
     TimePoint deadline;
     // If absent, the size of a chunk chooses the class, and the other is used if that fails.
     std::optional<StorageClass> required_class;
+    std::optional<ChunkLabel> label;
   };
-  using PartWriter = std::function<Task<Result<ChunkReference>>(Bytes)>;
+  using PartWriter = std::function<Task<Result<ChunkReference>>(Write, Bytes)>;
 
   // Waits for outstanding_bytes_ once, and then sets write.epoch and write.deadline.
   Task<Result<std::vector<ChunkReference>>> admit_and_write(Write write, EpochSource epoch,
                                                             bool prefers_stripes, Bytes data);
   [[nodiscard]] Result<WriteEpoch> select_epoch(const EpochSource& source,
                                                 Duration wait_time) const;
-  static Task<Result<std::vector<ChunkReference>>> write_parts(Bytes data, size_t part_size,
+  static Task<Result<std::vector<ChunkReference>>> write_parts(Write write, Bytes data,
+                                                               size_t part_size,
                                                                PartWriter write_part);
   Task<Result<std::vector<ChunkReference>>> write_replicated_chunks(Write write, Bytes data);
   Task<Result<ChunkReference>> write_copies(Write write, Bytes data);
   Task<Result<std::vector<ChunkReference>>> write_stripes(Write write, Bytes data);
-  Task<Result<ChunkReference>> write_stripe(Write write, ErasureCode code, Bytes data);
+  Task<Result<ChunkReference>> write_stripe(ErasureCode code, Write write, Bytes data);
 
   const ClientOptions options_;
   GroupSelector selector_;

@@ -21,10 +21,9 @@ constexpr Duration kOverloadLatency = 1s;
 
 }  // namespace
 
-Task<std::shared_ptr<WriteAttempt>> GroupWriter::write_to_group(ChunkReference chunk,
-                                                                std::span<const Bytes> contents,
-                                                                WriteQuorum quorum,
-                                                                WriteExclusions& exclusions) {
+Task<std::shared_ptr<WriteAttempt>> GroupWriter::write_to_group(
+    ChunkReference chunk, std::span<const Bytes> contents, const std::optional<ChunkLabel>& label,
+    WriteQuorum quorum, WriteExclusions& exclusions) {
   const ChunkGroupInfo group = peers_.get_map().chunk_groups.at(chunk.group.value);
   const auto attempt = std::make_shared<WriteAttempt>();
   attempt->chunk = chunk;
@@ -45,7 +44,8 @@ Task<std::shared_ptr<WriteAttempt>> GroupWriter::write_to_group(ChunkReference c
                       .members = group.members,
                       .data = contents[is_stripe(chunk) ? index : 0],
                       .disk = member.target.disk,
-                      .member_disks = group.member_disks};
+                      .member_disks = group.member_disks,
+                      .label = label};
     if (!state.has_last_write_failed) ++working_count;
   }
   if (working_count >= get_majority(attempt->members.size()) ||

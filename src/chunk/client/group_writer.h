@@ -49,6 +49,7 @@ class GroupWriter {
   // further answers are worth it, and adds the members that lack their part to `exclusions`.
   Task<std::shared_ptr<WriteAttempt>> write_to_group(ChunkReference chunk,
                                                      std::span<const Bytes> contents,
+                                                     const std::optional<ChunkLabel>& label,
                                                      WriteQuorum quorum,
                                                      WriteExclusions& exclusions);
   // True if the attempt satisfies WriteQuorum::kDurable, and repair can complete it.

@@ -100,9 +100,11 @@ Task<Status> GroupHandover::ensure_copy(StorageTarget member, ChunkReference chu
   if (has_copy) co_return Status();
   if (!may_write) co_return make_error(ErrorCode::kNotFound);
   CO_ASSIGN_OR_RETURN(Bytes data, co_await context_.store.read_chunk(chunk, 0, chunk.size));
-  CO_RETURN_IF_ERROR(co_await path.call(
-      WriteChunkRequest{chunk, group.members, std::move(data), member.disk, group.member_disks},
-      timeout));
+  CO_ASSIGN_OR_RETURN(std::optional<ChunkLabel> label, co_await context_.store.find_label(chunk));
+  CO_RETURN_IF_ERROR(
+      co_await path.call(WriteChunkRequest{chunk, group.members, std::move(data), member.disk,
+                                           group.member_disks, std::move(label)},
+                         timeout));
   co_return Status();
 }
 

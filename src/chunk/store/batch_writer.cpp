@@ -20,11 +20,12 @@ BatchWriter::BatchWriter(Process& process, Disk& disk, SegmentFiles& files, Chun
       limiter_(options, std::move(count_log_entries)),
       next_segment_(next_segment) {}
 
-Task<Status> BatchWriter::append_chunk(ChunkReference chunk, Bytes data, WritePurpose purpose,
+Task<Status> BatchWriter::append_chunk(ChunkReference chunk, Bytes data,
+                                       std::optional<ChunkLabel> label, WritePurpose purpose,
                                        std::optional<BlockChecksums> relocated_checksums) {
   const Future<Status> completion;
-  CO_RETURN_IF_ERROR(enqueue_request(
-      {chunk, std::move(data), purpose, std::move(relocated_checksums), &get_loop(), completion}));
+  CO_RETURN_IF_ERROR(enqueue_request({chunk, std::move(data), std::move(label), purpose,
+                                      std::move(relocated_checksums), &get_loop(), completion}));
   co_return co_await completion.take_value();
 }
 
@@ -77,14 +78,17 @@ std::vector<BatchWriter::Request> BatchWriter::take_batch() {
   const std::lock_guard lock(mutex_);
   std::vector<Request> batch;
   size_t byte_count = 0;
+  size_t labelled_range_count = 0;
   auto request = queue_.begin();
   while (request != queue_.end() && byte_count < options_.batch_bytes &&
-         batch.size() < kMaximumBatchChunkCount) {
+         batch.size() < kMaximumBatchChunkCount &&
+         labelled_range_count < kBatchLabelledRangeLimit) {
     if (!batch.empty() && is_fragment(request->chunk) != is_fragment(batch.front().chunk)) {
       ++request;
       continue;
     }
     byte_count += request->data.size();
+    if (request->label) labelled_range_count += request->label->ranges.size();
     batch.push_back(std::move(*request));
     request = queue_.erase(request);
   }
@@ -142,9 +146,10 @@ Status BatchWriter::append_to_segment(OpenSegment& segment, const std::vector<Re
   std::vector<bool> is_relocation;
   for (const Request& request : requests) {
     const std::string_view data = request.data.get_view();
-    header.entries.push_back({request.chunk, request.relocated_checksums
-                                                 ? *request.relocated_checksums
-                                                 : compute_block_checksums(data)});
+    header.entries.push_back(
+        {request.chunk,
+         request.relocated_checksums ? *request.relocated_checksums : compute_block_checksums(data),
+         request.label});
     buffers.push_back(data);
     is_relocation.push_back(request.relocated_checksums.has_value());
   }

@@ -31,7 +31,8 @@ class BatchWriter {
 
   // `relocated_checksums` is set if compaction is moving the chunk. It keeps its checksums, so that
   // damage stays detectable.
-  Task<Status> append_chunk(ChunkReference chunk, Bytes data, WritePurpose purpose,
+  Task<Status> append_chunk(ChunkReference chunk, Bytes data, std::optional<ChunkLabel> label,
+                            WritePurpose purpose,
                             std::optional<BlockChecksums> relocated_checksums = std::nullopt);
 
   // Seals the open segments that no writer is using and that satisfy `should_seal`. Blocks.
@@ -45,6 +46,7 @@ class BatchWriter {
   struct Request {
     ChunkReference chunk;
     Bytes data;
+    std::optional<ChunkLabel> label;
     WritePurpose purpose = WritePurpose::kNewData;
     std::optional<BlockChecksums> relocated_checksums;
     EventLoop* loop = nullptr;

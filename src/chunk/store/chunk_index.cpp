@@ -91,6 +91,33 @@ Result<std::optional<ChunkLocation>> ChunkIndex::find_location(const ChunkRefere
   return decode_value<ChunkLocation>(*value);
 }
 
+Result<std::optional<ChunkLabel>> ChunkIndex::find_label(const ChunkReference& chunk) {
+  ASSIGN_OR_RETURN(const std::optional<ChunkLocation> location, find_location(chunk));
+  if (!location) return make_error(ErrorCode::kNotFound);
+  if (location->label_size == 0) return std::nullopt;
+  ASSIGN_OR_RETURN(const std::optional<Bytes> value,
+                   store_.get_value(make_label_key(chunk, *location), ReadMode::kBlocking));
+  if (!value) return make_error(ErrorCode::kNotFound);
+  ASSIGN_OR_RETURN(LabelledChunk row, decode_value<LabelledChunk>(*value));
+  return std::move(row.label);
+}
+
+Result<std::vector<LabelledChunk>> ChunkIndex::find_labelled_chunks(
+    std::span<const FileWindow> windows) {
+  std::vector<LabelledChunk> chunks;
+  const auto add_chunk = [&](const storage::Row& row) -> Status {
+    ASSIGN_OR_RETURN(chunks.emplace_back(), decode_value<LabelledChunk>(row.value));
+    return {};
+  };
+  for (const auto& [inode, index] : windows) {
+    RETURN_IF_ERROR(
+        visit_rows({.begin = make_index_key(IndexTable::kLabel, {inode.value, index}),
+                    .end = make_index_key(IndexTable::kLabel, {inode.value, index + 1})},
+                   add_chunk));
+  }
+  return chunks;
+}
+
 Result<std::vector<ChunkReference>> ChunkIndex::list_chunks(const ChunkRange& range, size_t limit) {
   const storage::ScanRequest request{
       .begin = range.cursor ? storage::get_successor_key(make_chunk_key(range.group, *range.cursor))

@@ -58,6 +58,9 @@ class ChunkIndex {
   Status load_summaries();
 
   Result<std::optional<ChunkLocation>> find_location(const ChunkReference& chunk);
+  // Fails with kNotFound unless `chunk` is indexed.
+  Result<std::optional<ChunkLabel>> find_label(const ChunkReference& chunk);
+  Result<std::vector<LabelledChunk>> find_labelled_chunks(std::span<const FileWindow> windows);
   Result<std::vector<ChunkReference>> list_chunks(const ChunkRange& range, size_t limit);
   // Returns live chunks in the order of their offsets. Omits those of batches without a row.
   Result<std::vector<ChunkReference>> list_chunks_from_batch_rows(SegmentId segment);

@@ -8,9 +8,22 @@
 namespace reelfs::chunk {
 namespace {
 
-// At least the header bytes of a chunk that is alone in its batch. A segment of tiny chunks is
-// therefore not sparse, and is not compacted again and again.
+// At least the header bytes of an unlabelled chunk that is alone in its batch. A segment of tiny
+// chunks is therefore not sparse, and is not compacted again and again.
 constexpr uint64_t kHeaderAllowance = 96;
+
+uint64_t count_live_bytes(const ChunkLocation& location) {
+  return kHeaderAllowance + location.label_size + location.size;
+}
+
+std::string encode_label_row(const ChunkReference& chunk, const ChunkLabel& label) {
+  LabelledChunk row{chunk, label, chunk.group};
+  if (is_fragment(chunk)) {
+    row.chunk = {chunk.id, get_map_group(chunk.group), label.stripe_size,
+                 ChunkEncoding::kReedSolomon, label.data_fragment_count};
+  }
+  return encode_value(row);
+}
 
 }  // namespace
 
@@ -37,25 +50,26 @@ class ChunkIndex::Update {
                        encode_value(chunks));
   }
 
-  // Erases the chunk if `location` is nullptr. Returns whether it existed.
-  Result<bool> set_location(const ChunkReference& chunk, const ChunkLocation* location,
+  // Erases the chunk if `stored` is nullptr. Returns whether it existed.
+  Result<bool> set_location(const ChunkReference& chunk, const LocatedChunk* stored,
                             bool requires_existence) {
+    const ChunkLocation* const location = stored != nullptr ? &stored->location : nullptr;
     std::string key = make_chunk_key(chunk.group, chunk.id);
     ASSIGN_OR_RETURN(const std::optional<ChunkLocation> previous, find_location(key, chunk));
     if (!previous && requires_existence) return false;
     BucketSummary& bucket = edit_bucket(chunk.group, get_bucket(chunk.id));
     if (previous) {
       SegmentSummary& segment = edit_segment(previous->segment);
-      REELFS_CHECK(segment.chunk_count > 0 &&
-                       segment.live_bytes >= previous->size + kHeaderAllowance &&
+      REELFS_CHECK(segment.chunk_count > 0 && segment.live_bytes >= count_live_bytes(*previous) &&
                        bucket.byte_count >= previous->size,
                    "the chunk index omits a chunk of size={} from its summaries: segment={} "
                    "chunk_count={} live_bytes={} bucket_byte_count={}",
                    previous->size, previous->segment, segment.chunk_count, segment.live_bytes,
                    bucket.byte_count);
       bucket.byte_count -= previous->size;
-      segment.live_bytes -= previous->size + kHeaderAllowance;
+      segment.live_bytes -= count_live_bytes(*previous);
       --segment.chunk_count;
+      if (previous->label_size > 0) label_rows_[make_label_key(chunk, *previous)].clear();
       if (location == nullptr && is_fragment(chunk)) segment.hole_bytes += previous->size;
     }
     if (location != nullptr) {
@@ -66,8 +80,10 @@ class ChunkIndex::Update {
           "a chunk of size={} does not fit its location: segment={} segment_size={} offset={} "
           "size={}",
           chunk.size, location->segment, segment.size, location->offset, location->size);
-      segment.live_bytes += location->size + kHeaderAllowance;
+      segment.live_bytes += count_live_bytes(*location);
       ++segment.chunk_count;
+      if (stored->label)
+        label_rows_[make_label_key(chunk, *location)] = encode_label_row(chunk, *stored->label);
     }
     if (previous.has_value() != (location != nullptr)) bucket.digest ^= compute_chunk_digest(chunk);
     locations_.insert_or_assign(std::move(key), location);
@@ -113,6 +129,13 @@ class ChunkIndex::Update {
         batch->erase_row(key);
       }
     }
+    for (const auto& [key, value] : label_rows_) {
+      if (value.empty()) {
+        batch->erase_row(key);
+      } else {
+        batch->put_value(key, value);
+      }
+    }
     for (const auto& [segment, summary] : segments_) {
       batch->put_value(make_segment_key(segment), encode_value(summary));
     }
@@ -128,6 +151,8 @@ class ChunkIndex::Update {
   ChunkIndex& index_;
   const std::lock_guard<std::mutex> update_lock_;
   std::map<std::string, const ChunkLocation*> locations_;
+  // An empty value erases the row.
+  std::map<std::string, std::string> label_rows_;
   std::map<SegmentId, SegmentSummary> segments_;
   std::map<std::pair<ChunkGroupId, BucketIndex>, BucketSummary> buckets_;
   std::optional<SegmentId> unchecked_segment_;
@@ -145,9 +170,9 @@ Status ChunkIndex::add_batch(SegmentId segment, const StoredBatch& batch,
   update.mark_segment_unchecked(segment);
   if (has_batch_rows_) update.add_batch_row(segment, batch);
   for (size_t index = 0; index < batch.chunks.size(); ++index) {
-    const auto& [chunk, location] = batch.chunks[index];
+    const LocatedChunk& stored = batch.chunks[index];
     RETURN_IF_ERROR(
-        update.set_location(chunk, &location, !is_relocation.empty() && is_relocation[index]));
+        update.set_location(stored.chunk, &stored, !is_relocation.empty() && is_relocation[index]));
   }
   return update.commit_changes();
 }
@@ -157,10 +182,10 @@ Status ChunkIndex::add_unread_batch(SegmentId segment, const StoredBatch& batch)
   SegmentSummary& summary = update.edit_segment(segment);
   summary.size = std::max(summary.size, batch.end_offset);
   if (has_batch_rows_) update.add_batch_row(segment, batch);
-  for (const auto& [chunk, location] : batch.chunks) {
-    ASSIGN_OR_RETURN(const std::optional<ChunkLocation> current, find_location(chunk));
+  for (const LocatedChunk& stored : batch.chunks) {
+    ASSIGN_OR_RETURN(const std::optional<ChunkLocation> current, find_location(stored.chunk));
     if (!current)
-      RETURN_IF_ERROR(update.set_location(chunk, &location, /*requires_existence=*/false));
+      RETURN_IF_ERROR(update.set_location(stored.chunk, &stored, /*requires_existence=*/false));
   }
   return update.commit_changes();
 }

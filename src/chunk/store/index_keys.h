@@ -22,6 +22,8 @@ enum class IndexTable : uint8_t {
   kRecheck = 7,           // none: RecheckProgress
   // Earlier releases ignore it.
   kUnreadRange = 8,  // segment, begin offset, end offset: empty
+  // From feature version 4.
+  kLabel = 9,  // inode, window index, nonce, epoch, group: LabelledChunk
 };
 
 inline constexpr char kIndexKeyPrefix = '\xfc';
@@ -58,6 +60,12 @@ inline uint64_t parse_index_key(std::string_view key, size_t integer_index) {
 inline std::string make_chunk_key(ChunkGroupId group, const ChunkId& id) {
   return make_index_key(IndexTable::kChunk,
                         {group.value, id.nonce, id.inode.value, id.epoch.value});
+}
+
+inline std::string make_label_key(const ChunkReference& chunk, const ChunkLocation& location) {
+  return make_index_key(IndexTable::kLabel,
+                        {chunk.id.inode.value, location.window_index, chunk.id.nonce,
+                         chunk.id.epoch.value, chunk.group.value});
 }
 
 inline ChunkReference parse_chunk_key(std::string_view key, uint32_t size) {

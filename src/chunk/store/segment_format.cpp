@@ -16,7 +16,7 @@ constexpr size_t kChecksumPosition = 0;
 constexpr size_t kVersionPosition = 4;
 constexpr size_t kBodySizePosition = 8;
 constexpr size_t kPrefixSize = 12;
-constexpr size_t kMaximumBodySize = kMaximumBatchChunkCount * 256;
+constexpr size_t kMaximumBodySize = kMaximumBatchChunkCount * 1024;
 // The body starts with its field count, which has one byte.
 constexpr size_t kSegmentIdPosition = kPrefixSize + 1;
 // The page cache fails a whole page for one bad sector.
@@ -36,7 +36,8 @@ constexpr uint32_t count_blocks(uint32_t size) { return (size + kBlockSize - 1) 
 
 bool is_entry_valid(const BatchEntry& entry) {
   return entry.chunk.size <= get_stored_size_limit(entry.chunk) &&
-         entry.checksums.size() == count_blocks(entry.chunk.size);
+         entry.checksums.size() == count_blocks(entry.chunk.size) &&
+         (!entry.label || !entry.label->ranges.empty());
 }
 
 }  // namespace
@@ -64,9 +65,13 @@ StoredBatch locate_chunks(BatchHeader header, size_t header_size) {
   StoredBatch batch{.end_offset = header.offset + header_size};
   batch.chunks.reserve(header.entries.size());
   for (BatchEntry& entry : header.entries) {
-    batch.chunks.push_back(
-        {entry.chunk,
-         {header.segment, batch.end_offset, entry.chunk.size, std::move(entry.checksums)}});
+    ChunkLocation location{header.segment, batch.end_offset, entry.chunk.size,
+                           std::move(entry.checksums)};
+    if (entry.label) {
+      location.label_size = static_cast<uint32_t>(encode_value(*entry.label).size());
+      location.window_index = get_window_index(*entry.label);
+    }
+    batch.chunks.push_back({entry.chunk, std::move(location), std::move(entry.label)});
     batch.end_offset += entry.chunk.size;
   }
   return batch;

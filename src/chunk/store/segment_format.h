@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "chunk/chunk_reference.h"
+#include "chunk/chunk_label.h"
 #include "runtime/disk.h"
 
 namespace reelfs::chunk {
@@ -24,12 +24,16 @@ inline constexpr uint32_t kStoreFormatVersion = 1;
 // Each block of a chunk has its own checksum, so that a small read verifies little.
 inline constexpr uint32_t kBlockSize = 64U << 10;
 inline constexpr size_t kMaximumBatchChunkCount = 1024;
+// A batch ends with the chunk whose label reaches this total.
+inline constexpr size_t kBatchLabelledRangeLimit = 4096;
 
 using BlockChecksums = std::vector<uint32_t>;
 
 struct BatchEntry {
   ChunkReference chunk;
   BlockChecksums checksums;
+  // From feature version 4.
+  std::optional<ChunkLabel> label;
 };
 
 // Precedes the data of the chunks that one fdatasync covers.
@@ -45,6 +49,9 @@ struct ChunkLocation {
   uint64_t offset = 0;
   uint32_t size = 0;
   BlockChecksums checksums;
+  // The encoded size of the label, or 0, and its get_window_index. From feature version 4.
+  uint32_t label_size = 0;
+  uint64_t window_index = 0;
 
   friend bool operator==(const ChunkLocation&, const ChunkLocation&) = default;
 };
@@ -52,6 +59,7 @@ struct ChunkLocation {
 struct LocatedChunk {
   ChunkReference chunk;
   ChunkLocation location;
+  std::optional<ChunkLabel> label;
 };
 
 struct StoredBatch {

@@ -112,9 +112,39 @@ Task<Result<MapVersion>> Leader::handle_request(AnnounceRecoveryRequest request)
   // An adopted map would replace this change, and those of the administrator's next commands.
   while (leadership_->is_active() && !has_map_of_epoch()) co_await map_changed_.wait();
   co_return co_await confirm_map_change(change_map([&request](ClusterMap& map) {
+    if (map.feature_version >= kFeatureVersion4) {
+      // Earlier releases did not count their recoveries.
+      constexpr uint64_t kAssumedUncountedRecoveryCount = 8;
+      if (map.maximum_recovery_epoch == 0 && map.recovery_nonce != 0)
+        map.maximum_recovery_epoch =
+            request.highest_recovery_epoch + kAssumedUncountedRecoveryCount;
+      map.maximum_recovery_epoch =
+          std::max(map.maximum_recovery_epoch, request.highest_recovery_epoch) + 1;
+      map.awaits_link_repair = true;
+      for (ShardInfo& shard : map.shards) {
+        const auto survivor = request.survivors.find(shard.id);
+        if (survivor == request.survivors.end() || map.find_node(survivor->second) == nullptr ||
+            std::ranges::count(shard.replicas, survivor->second) > 0) {
+          continue;
+        }
+        std::erase(shard.leaving_replicas, survivor->second);
+        shard.replicas.front() = survivor->second;
+        shard.initial_disks.clear();
+      }
+    }
     map.recovery_nonce = get_loop().generate_random();
-    map.lost_shards = request.lost_shards;
+    map.lost_shards.clear();
     return Status();
+  }));
+}
+
+Task<Result<MapVersion>> Leader::handle_request(FinishRecoveryRequest request) {
+  co_return co_await confirm_map_change(change_map([&request](ClusterMap& map) -> Status {
+    if (map.recovery_nonce != request.recovery_nonce)
+      return make_error(ErrorCode::kInvalidArgument,
+                        "another forced recovery began during the repair");
+    map.awaits_link_repair = false;
+    return {};
   }));
 }
 

@@ -307,13 +307,14 @@ void ContentEditor::commit_compaction(const ExtentList& source, const Extent& co
 }
 
 void ContentEditor::commit_rewrite(const ExtentList& source,
-                                   const std::vector<chunk::ChunkReference>& chunks) {
+                                   const std::vector<chunk::ChunkReference>& chunks,
+                                   bool retains_old_chunks) {
   const BlockRange blocks = get_covering_blocks({source.front().offset, source.back().get_end()});
   for (uint64_t index = blocks.begin; index < blocks.end; ++index) {
     const ExtentList old_extents = reader_.load_block(index);
     ExtentList new_extents = old_extents;
     apply_rewrite(new_extents, source, chunks);
-    store_block(index, old_extents, new_extents, /*retains_old_chunks=*/true);
+    store_block(index, old_extents, new_extents, retains_old_chunks);
   }
 }
 

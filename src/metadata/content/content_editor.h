@@ -7,13 +7,6 @@
 
 namespace reelfs::metadata::file {
 
-struct BlockId {
-  InodeId inode;
-  uint64_t index = 0;
-
-  friend auto operator<=>(const BlockId&, const BlockId&) = default;
-};
-
 // What the leader does after a step that edited content.
 struct EditOutcome {
   std::vector<chunk::ChunkReference> released_chunks;
@@ -57,7 +50,13 @@ class ContentEditor {
   void commit_compaction(const ExtentList& source, const Extent& compacted,
                          bool retains_old_chunks);
   // See apply_rewrite. It leaves `row` unchanged.
-  void commit_rewrite(const ExtentList& source, const std::vector<chunk::ChunkReference>& chunks);
+  void commit_rewrite(const ExtentList& source, const std::vector<chunk::ChunkReference>& chunks,
+                      bool retains_old_chunks);
+
+  // Requires that `extents` map no byte beyond the present extents of the block.
+  void replace_block(uint64_t index, const ExtentList& extents) {
+    store_block(index, reader_.load_block(index), extents);
+  }
 
  private:
   Status block_edit();

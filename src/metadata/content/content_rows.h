@@ -15,6 +15,13 @@ namespace reelfs::metadata::file {
 inline constexpr uint64_t kBlockSize = 4 << 20;
 static_assert(kBlockSize % chunk::kMaximumChunkSize == 0);
 
+struct BlockId {
+  InodeId inode;
+  uint64_t index = 0;
+
+  friend auto operator<=>(const BlockId&, const BlockId&) = default;
+};
+
 // The block indexes from `begin` up to, and excluding, `end`.
 struct BlockRange {
   [[nodiscard]] bool contains_block(uint64_t index) const { return begin <= index && index < end; }

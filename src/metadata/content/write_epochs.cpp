@@ -4,6 +4,7 @@
 
 #include "metadata/content/content_rows.h"
 #include "metadata/leader_context.h"
+#include "metadata/maintenance/rewrite_rows.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::file {
@@ -20,6 +21,15 @@ bool has_chunk_use(storage::View& view, const chunk::ChunkId& chunk,
          view.get_value(make_chunk_use_key(chunk, 1, table));
 }
 
+// True if ChunkRecovery may still bind an extent to `chunk`.
+bool may_be_rebound(storage::View& view, const chunk::ChunkId& chunk) {
+  const auto recovery = view.get_row<ChunkRecoveryRow>(Key(Table::kChunkRecovery));
+  if (!recovery || chunk.epoch >= recovery->survivors.back().next_write_epoch) return false;
+  if (recovery->next_block && chunk.inode >= recovery->next_block->inode) return true;
+  const Key prefix(Table::kIncompleteBlock, chunk.inode.value);
+  return !view.scan_rows(prefix, prefix.get_prefix_end(), 1).empty();
+}
+
 ChunkVerdict classify_chunk(storage::View& view, const chunk::ChunkId& chunk) {
   // Such a chunk is of a forced recovery that has declared this leader lost.
   const WriteEpochs epochs = load_write_epochs(view);
@@ -28,7 +38,8 @@ ChunkVerdict classify_chunk(storage::View& view, const chunk::ChunkId& chunk) {
   if (!view.get_value(make_inode_key(chunk.inode))) return ChunkVerdict::kUnreferenced;
   if (has_chunk_use(view, chunk) || has_chunk_use(view, chunk, Table::kReplacedChunk))
     return ChunkVerdict::kReferenced;
-  return chunk.epoch < epochs.minimum ? ChunkVerdict::kUnreferenced : ChunkVerdict::kUndecided;
+  return chunk.epoch < epochs.minimum && !may_be_rebound(view, chunk) ? ChunkVerdict::kUnreferenced
+                                                                      : ChunkVerdict::kUndecided;
 }
 
 bool is_chunk_in_snapshot(storage::View& view, const snapshot::History& history,

@@ -10,6 +10,7 @@ Task<Status> LeaderState::recover_state() {
   leader_.spawn_task(auditor_.run_audits());
   leader_.spawn_task(releaser_.run_scans());
   leader_.spawn_task(encoder_.run_rounds());
+  leader_.spawn_task(chunk_recovery_.run_recovery());
   co_return Status();
 }
 

@@ -6,6 +6,7 @@
 #include "metadata/lock/lock_reader.h"
 #include "metadata/lock/lock_reservations.h"
 #include "metadata/maintenance/background_encoder.h"
+#include "metadata/maintenance/chunk_recovery.h"
 #include "metadata/maintenance/content_maintenance.h"
 #include "metadata/maintenance/release_auditor.h"
 
@@ -25,13 +26,14 @@ struct LockSignal {
 // What a shard leader keeps in memory for files.
 class LeaderState {
  public:
-  LeaderState(LeaderContext& leader, chunk::ChunkClient& chunk_client)
+  LeaderState(LeaderContext& leader, LeaseTable& leases, chunk::ChunkClient& chunk_client)
       : leader_(leader),
         classifier_(leader),
         auditor_(leader, classifier_),
         releaser_(leader, chunk_client, auditor_),
         maintenance_(leader, chunk_client, auditor_, releaser_),
-        encoder_(leader, chunk_client.get_options(), maintenance_) {}
+        encoder_(leader, chunk_client.get_options(), maintenance_),
+        chunk_recovery_(leader, leases, chunk_client, maintenance_) {}
 
   Task<Status> recover_state();
 
@@ -51,6 +53,7 @@ class LeaderState {
   ReplacedChunkReleaser releaser_;
   ContentMaintenance maintenance_;
   BackgroundEncoder encoder_;
+  ChunkRecovery chunk_recovery_;
   std::array<LockSignal, 64> lock_signals_;
   LockReader lock_reader_{leader_};
   LockReservations lock_reservations_{

@@ -118,7 +118,9 @@ Task<> BackgroundEncoder::convert_windows() {
   while (!windows_.empty() && failure_count_ < kRoundFailureLimit) {
     const QueuedWindow window = windows_.front();
     windows_.pop_front();
-    const Status status = co_await convert_window(window);
+    LoggedRewrite rewrite(leader_, window.id.inode);
+    const Status status = co_await convert_window(window, rewrite);
+    co_await rewrite.erase_row();
     if (!status && is_transient(status.error().code)) ++failure_count_;
     // Requests run between windows, also if these need no rewrite.
     co_await sleep_for(1ms);
@@ -148,7 +150,7 @@ RewritePlan BackgroundEncoder::plan_or_dequeue(storage::View& view, WindowId win
   return plan;
 }
 
-Task<Status> BackgroundEncoder::convert_window(QueuedWindow window) {
+Task<Status> BackgroundEncoder::convert_window(QueuedWindow window, LoggedRewrite& rewrite) {
   const InodeId inode = window.id.inode;
   WriteEpoch epoch;
   const auto plan_conversion = [&](storage::View& view) -> Result<RewritePlan> {
@@ -156,20 +158,23 @@ Task<Status> BackgroundEncoder::convert_window(QueuedWindow window) {
         !should_force_path("file.encode_changing_window")) {
       return RewritePlan();
     }
-    // The old chunks would be kept for the absent replica. The window stays queued.
-    if (!std::ranges::all_of(leader_.get_leadership().get_group_status().followers,
-                             &raft::FollowerStatus::is_reachable))
-      return RewritePlan();
     epoch = load_write_epochs(view).current;
-    return plan_or_dequeue(view, window.id);
+    RewritePlan plan = plan_or_dequeue(view, window.id);
+    if (plan.source.empty() || could_fill_cluster(inode, plan)) return RewritePlan();
+    ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, inode));
+    rewrite.log_plan(view, row, plan.source, LoggedRewrite::Layout::kConcatenated);
+    return plan;
   };
-  CO_ASSIGN_OR_RETURN(const RewritePlan plan,
-                      co_await leader_.get_leadership().evaluate_step(plan_conversion));
-  if (plan.source.empty() || could_fill_cluster(inode, plan)) co_return Status();
-  // Limits the chunks that are kept for a reachable voter with a hung disk.
-  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().wait_for_all_voters());
+  storage::StepReceipt plan_receipt;
+  CO_ASSIGN_OR_RETURN(const RewritePlan plan, co_await leader_.get_leadership().evaluate_step(
+                                                  plan_conversion, &plan_receipt));
+  if (plan.source.empty()) co_return Status();
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step(plan_receipt));
+  // ReplacedChunkReleaser would keep the old chunks for an absent voter.
+  if (!rewrite.is_logged())
+    CO_RETURN_IF_ERROR(co_await leader_.get_leadership().wait_for_all_voters());
   CO_ASSIGN_OR_RETURN(const std::vector<chunk::ChunkReference> chunks,
-                      co_await rewrite_data(inode, epoch, plan));
+                      co_await rewrite_data(inode, epoch, plan, rewrite.get_label()));
 
   EditOutcome outcome;
   const auto commit_conversion = [&](storage::View& view) -> Status {
@@ -177,7 +182,8 @@ Task<Status> BackgroundEncoder::convert_window(QueuedWindow window) {
     Result<InodeRow> row = load_inode(view, inode);
     if (row && is_chunk_committable(load_write_epochs(view), chunks.front().id)) {
       ContentEditor(view, inode, *row, leader_.get_options().files, outcome)
-          .commit_rewrite(plan.source, chunks);
+          .commit_rewrite(plan.source, chunks, /*retains_old_chunks=*/!rewrite.is_logged());
+      rewrite.log_result(view, chunks);
     }
     plan_or_dequeue(view, window.id);
     return {};
@@ -191,8 +197,9 @@ Task<Status> BackgroundEncoder::convert_window(QueuedWindow window) {
 }
 
 Task<Result<std::vector<chunk::ChunkReference>>> BackgroundEncoder::rewrite_data(
-    InodeId inode, WriteEpoch epoch, const RewritePlan& plan) {
-  chunk::RewriteChunksRequest request{inode, epoch, {}, plan.storage_class};
+    InodeId inode, WriteEpoch epoch, const RewritePlan& plan,
+    std::optional<chunk::ChunkLabel> label) {
+  chunk::RewriteChunksRequest request{inode, epoch, {}, plan.storage_class, std::move(label)};
   for (const Extent& extent : plan.source) {
     request.slices.push_back({extent.chunk, extent.chunk_offset, extent.length});
   }

@@ -31,13 +31,14 @@ class BackgroundEncoder {
   // Continues the scan of old blocks, if there is one, until `deadline`.
   Task<Status> queue_old_blocks(TimePoint deadline);
   Task<> convert_windows();
-  Task<Status> convert_window(QueuedWindow window);
+  Task<Status> convert_window(QueuedWindow window, LoggedRewrite& rewrite);
   // A snapshot keeps the old chunks, so every rewrite of its files adds space.
   [[nodiscard]] bool could_fill_cluster(InodeId inode, const RewritePlan& plan) const;
   // Removes the window from the queue if the plan is empty.
   RewritePlan plan_or_dequeue(storage::View& view, WindowId window) const;
-  Task<Result<std::vector<chunk::ChunkReference>>> rewrite_data(InodeId inode, WriteEpoch epoch,
-                                                                const RewritePlan& plan);
+  Task<Result<std::vector<chunk::ChunkReference>>> rewrite_data(
+      InodeId inode, WriteEpoch epoch, const RewritePlan& plan,
+      std::optional<chunk::ChunkLabel> label);
 
   LeaderContext& leader_;
   const chunk::ClientOptions& chunk_options_;

@@ -132,9 +132,15 @@ Task<Result<bool>> ContentMaintenance::trim_inline_row(InodeId inode) {
 
 Task<> ContentMaintenance::run_compaction(BlockId block) {
   const Semaphore::Permit permit = co_await compaction_slots_.acquire();
+  const SourceSelector select_source = [this](const ExtentList& extents) {
+    if (extents.size() <= leader_.get_options().files.compaction_extent_count) return ExtentList();
+    ExtentList source = select_compaction_source(extents);
+    if (source.size() < 2) source.clear();
+    return source;
+  };
   Result<bool> has_compacted = true;
   while (has_compacted && *has_compacted) {
-    has_compacted = co_await compact_window(block);
+    has_compacted = co_await compact_window(block, select_source);
     if (has_error(has_compacted, ErrorCode::kCorruptData)) {
       unreadable_blocks_.insert(block);
       progress_waiters_.notify_all();
@@ -146,34 +152,64 @@ Task<> ContentMaintenance::run_compaction(BlockId block) {
   compacting_blocks_.erase(block);
 }
 
-Task<Result<bool>> ContentMaintenance::compact_window(BlockId block) {
+Task<Result<bool>> ContentMaintenance::replace_chunk(BlockId block, chunk::ChunkReference chunk) {
+  const SourceSelector select_source = [&](const ExtentList& extents) {
+    const auto extent = std::ranges::find(extents, chunk, &Extent::chunk);
+    if (extent == extents.end()) return ExtentList();
+    const uint64_t begin = extent->offset / chunk::kMaximumChunkSize * chunk::kMaximumChunkSize;
+    return clip_extents(extents, {begin, begin + chunk::kMaximumChunkSize});
+  };
+  const Semaphore::Permit permit = co_await compaction_slots_.acquire();
+  for (bool was_used = false;; was_used = true) {
+    CO_ASSIGN_OR_RETURN(const bool has_compacted, co_await compact_window(block, select_source));
+    if (!has_compacted) co_return was_used;
+  }
+}
+
+Task<Result<bool>> ContentMaintenance::compact_window(BlockId block,
+                                                      const SourceSelector& select_source) {
+  LoggedRewrite rewrite(leader_, block.inode);
+  Result<bool> has_compacted = co_await rewrite_window(block, select_source, rewrite);
+  co_await rewrite.erase_row();
+  co_return has_compacted;
+}
+
+Task<Result<bool>> ContentMaintenance::rewrite_window(BlockId block,
+                                                      const SourceSelector& select_source,
+                                                      LoggedRewrite& rewrite) {
   storage::Leadership& leadership = leader_.get_leadership();
   const Options& options = leader_.get_options().files;
+  const auto load_source = [&](storage::View& view) -> Result<ExtentList> {
+    ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, block.inode));
+    return select_source(ContentReader(view, block.inode, row).load_block(block.index));
+  };
   const auto plan_compaction = [&](storage::View& view) -> Result<CompactionPlan> {
     ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, block.inode));
-    const ExtentList extents = ContentReader(view, block.inode, row).load_block(block.index);
-    if (extents.size() <= options.compaction_extent_count) return CompactionPlan();
-    return CompactionPlan{{.extents = select_compaction_source(extents)},
-                          load_write_epochs(view).current};
+    ASSIGN_OR_RETURN(ExtentList extents, load_source(view));
+    const WriteEpoch epoch = load_write_epochs(view).current;
+    if (!extents.empty()) rewrite.log_plan(view, row, extents, LoggedRewrite::Layout::kWithGaps);
+    return CompactionPlan{{.extents = std::move(extents)}, epoch};
   };
+  storage::StepReceipt plan_receipt;
   CO_ASSIGN_OR_RETURN(const CompactionPlan plan,
-                      co_await leadership.evaluate_step(plan_compaction));
+                      co_await leadership.evaluate_step(plan_compaction, &plan_receipt));
   const ExtentList& source = plan.source.extents;
-  if (source.size() < 2) co_return false;
+  if (source.empty()) co_return false;
 
   const ByteRange range{source.front().offset, source.back().get_end()};
   Result<Bytes> data = co_await read_range(chunk_client_, range, plan.source);
   if (!data) {
     if (is_transient(data.error().code)) co_return make_error(std::move(data.error()));
     // A chunk that was replaced meanwhile may have been collected. Otherwise it is lost.
-    CO_ASSIGN_OR_RETURN(const CompactionPlan new_plan,
-                        co_await leadership.evaluate_step(plan_compaction));
-    if (new_plan.source.extents != source) co_return true;
+    CO_ASSIGN_OR_RETURN(const ExtentList new_source,
+                        co_await leadership.evaluate_step(load_source));
+    if (new_source != source) co_return true;
     co_return make_error(ErrorCode::kCorruptData);
   }
-  CO_ASSIGN_OR_RETURN(
-      const chunk::ChunkReference chunk,
-      co_await chunk_client_.write_chunk(block.inode, plan.epoch, std::move(*data)));
+  CO_RETURN_IF_ERROR(co_await leadership.confirm_step(plan_receipt));
+  CO_ASSIGN_OR_RETURN(const chunk::ChunkReference chunk,
+                      co_await chunk_client_.write_chunk(block.inode, plan.epoch, std::move(*data),
+                                                         rewrite.get_label()));
 
   EditOutcome outcome;
   const auto commit_compaction = [&](storage::View& view) -> Status {
@@ -181,9 +217,11 @@ Task<Result<bool>> ContentMaintenance::compact_window(BlockId block) {
     if (!is_chunk_committable(load_write_epochs(view), chunk.id)) return {};
     ASSIGN_OR_RETURN(InodeRow row, load_inode(view, block.inode));
     ContentEditor(view, block.inode, row, options, outcome)
-        .commit_compaction(source, {range.begin, chunk.size, 0, chunk},
-                           releaser_.can_retain_chunks(block.inode, row.allocated_bytes));
+        .commit_compaction(
+            source, {range.begin, chunk.size, 0, chunk},
+            !rewrite.is_logged() && releaser_.can_retain_chunks(block.inode, row.allocated_bytes));
     view.put_row(make_inode_key(block.inode), row);
+    rewrite.log_result(view, {chunk});
     return {};
   };
   CO_RETURN_IF_ERROR(co_await leadership.execute_step(commit_compaction));
@@ -193,11 +231,14 @@ Task<Result<bool>> ContentMaintenance::compact_window(BlockId block) {
 }
 
 Task<> ContentMaintenance::run_tail_move(InodeId inode) {
-  if (!co_await move_tail(inode)) co_await sleep_for(kCompactionRetryDelay);
+  LoggedRewrite rewrite(leader_, inode);
+  const Status status = co_await move_tail(inode, rewrite);
+  co_await rewrite.erase_row();
+  if (!status) co_await sleep_for(kCompactionRetryDelay);
   moving_tails_.erase(inode);
 }
 
-Task<Status> ContentMaintenance::move_tail(InodeId inode) {
+Task<Status> ContentMaintenance::move_tail(InodeId inode, LoggedRewrite& rewrite) {
   storage::Leadership& leadership = leader_.get_leadership();
   WriteEpoch epoch;
   const auto read_tail = [&](storage::View& view) -> Result<FileTail> {
@@ -222,6 +263,7 @@ Task<Status> ContentMaintenance::move_tail(InodeId inode) {
     }
     RETURN_IF_ERROR(editor.write_extents({Extent{tail.offset, chunk.size, 0, chunk}}));
     view.put_row(make_inode_key(inode), row);
+    rewrite.log_tail_move(view, tail, chunk);
     record_coverage("file.tail_moved");
     return {};
   };

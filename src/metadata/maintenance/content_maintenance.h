@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "chunk/chunk_client.h"
 #include "metadata/content/content_editor.h"
+#include "metadata/maintenance/logged_rewrite.h"
 #include "metadata/maintenance/release_auditor.h"
 #include "metadata/maintenance/replaced_chunk_releaser.h"
 #include "runtime/semaphore.h"
@@ -35,17 +37,26 @@ class ContentMaintenance {
   // Resumes when an erasure or a compaction has advanced.
   Waiter wait_for_progress(Duration timeout) { return progress_waiters_.wait_for(timeout); }
 
+  // Moves the block's data out of `chunk`, of which it reads only the referenced ranges. Returns
+  // false if the block does not use that chunk.
+  Task<Result<bool>> replace_chunk(BlockId block, chunk::ChunkReference chunk);
+
  private:
+  // Returns the extents of one aligned chunk-sized window of a block, or none.
+  using SourceSelector = std::function<ExtentList(const ExtentList&)>;
+
   static constexpr size_t kCompactionConcurrency = 4;
 
   Task<Status> continue_erasure(InodeId inode);
   // Returns false if the row must wait for space.
   Task<Result<bool>> trim_inline_row(InodeId inode);
   Task<> run_compaction(BlockId block);
-  // Returns false if the block needs no compaction, and kCorruptData if its data is lost.
-  Task<Result<bool>> compact_window(BlockId block);
+  // Returns false if the source is empty, and kCorruptData if its data is lost.
+  Task<Result<bool>> compact_window(BlockId block, const SourceSelector& select_source);
+  Task<Result<bool>> rewrite_window(BlockId block, const SourceSelector& select_source,
+                                    LoggedRewrite& rewrite);
   Task<> run_tail_move(InodeId inode);
-  Task<Status> move_tail(InodeId inode);
+  Task<Status> move_tail(InodeId inode, LoggedRewrite& rewrite);
 
   LeaderContext& leader_;
   chunk::ChunkClient& chunk_client_;

@@ -9,9 +9,10 @@
 
 namespace reelfs::metadata::file {
 
-// A forced recovery can continue from any voter, and discards the rewrites that this voter lacks.
-// Its extents then name the old chunks, so those stay in Table::kReplacedChunk. They are released
-// when every voter has stored the rewrite, their file has no block, or the cluster is almost full.
+// Only for the upgrade from release 0.4.0, during which rewritten chunks get no label. A forced
+// recovery from a voter that lacks such a rewrite needs the old chunks, so those stay in
+// Table::kReplacedChunk. They are released when every voter has stored the rewrite, their file has
+// no block, or the cluster is almost full.
 class ReplacedChunkReleaser {
  public:
   ReplacedChunkReleaser(LeaderContext& leader, chunk::ChunkClient& chunk_client,

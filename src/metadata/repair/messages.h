@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "chunk/chunk_reference.h"
 #include "metadata/messages.h"
 
 namespace reelfs::metadata::repair {
@@ -68,6 +69,24 @@ struct PurgeSessionRequest {
   using Response = bool;
 
   SessionId session;
+};
+
+// To the home shard of the chunk's inode. Copies what one block of the live file uses of `chunk` to
+// new chunks. Returns false if it uses nothing. From feature version 4.
+struct ReplaceChunkRequest {
+  static constexpr MethodId kMethod{682};
+  using Response = bool;
+
+  chunk::ChunkReference chunk;
+  uint64_t block_index = 0;
+};
+
+// Erases the row of `inode` in Table::kMixedFile. From feature version 4.
+struct AcknowledgeMixedFileRequest {
+  static constexpr MethodId kMethod{683};
+  using Response = rpc::Empty;
+
+  InodeId inode;
 };
 
 }  // namespace reelfs::metadata::repair

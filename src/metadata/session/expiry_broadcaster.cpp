@@ -6,7 +6,7 @@ namespace reelfs::metadata::session {
 namespace {
 
 bool may_serve_requests(const ClusterMap& map, ShardId shard) {
-  return !map.shards[shard.value].is_abandoned && std::ranges::count(map.lost_shards, shard) == 0;
+  return !map.shards[shard.value].is_abandoned;
 }
 
 }  // namespace

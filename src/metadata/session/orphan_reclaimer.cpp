@@ -238,6 +238,10 @@ Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
       for (const InodeId inode : batch) {
         if (retained_inodes_.contains(inode)) continue;
         std::optional<InodeRow> row = view.get_row<InodeRow>(make_inode_key(inode));
+        if (leader_.get_router().get_map().awaits_link_repair) {
+          has_held_orphans_ = true;
+          continue;
+        }
         if (row && row->link_count == 0 && needs_another_cycle(inode, *row)) {
           has_held_orphans_ = true;
           if (row->anonymous_state == AnonymousState::kWasLinked)

@@ -1,6 +1,7 @@
 #include "metadata/snapshot/snapshot_manager.h"
 
 #include "metadata/content/content_rows.h"
+#include "metadata/maintenance/rewrite_rows.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::snapshot {
@@ -54,6 +55,10 @@ Task<Result<rpc::Empty>> SnapshotManager::enter_barrier(EnterBarrierRequest requ
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<rpc::Empty> {
         if (!is_suspended()) return make_failure("has a transaction that did not end in time");
+        // The snapshot would keep the extents that are about to be rebound.
+        const auto recovery = view.get_row<file::ChunkRecoveryRow>(Key(Table::kChunkRecovery));
+        if (recovery && recovery->next_block)
+          return make_failure("is checking its file data after a forced recovery");
         SnapshotState state = leader_.get_snapshot_state();
         state.snapshots.push_back(
             {request.epoch, request.tag, allocator_.skip_reserved_numbers(view)});

@@ -56,13 +56,28 @@ Status Core::force_recovery() {
     return make_error(ErrorCode::kInvalidArgument, "this replica has not received any state");
   }
   record_coverage("raft.force_recovery");
-  const Configuration configuration{.voters = {self_},
-                                    .target_nodes = log_.get_configuration().target_nodes};
-  enter_term(Term(((hard_state_.term.value / kTermsPerEpoch) + 1) * kTermsPerEpoch));
+  become_only_voter(get_recovery_epoch(hard_state_.term) + 1,
+                    log_.get_configuration().target_nodes);
+  return {};
+}
+
+Status Core::restart_empty(uint64_t recovery_epoch, std::vector<NodeId> target_nodes) {
+  if (has_live_leader() || log_.get_last_index() != LogIndex() ||
+      recovery_epoch <= get_recovery_epoch(hard_state_.term)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "cannot restart empty in recovery_epoch={}: term={} last_index={} has_leader={}",
+        recovery_epoch, hard_state_.term, log_.get_last_index(), has_live_leader());
+  }
+  become_only_voter(recovery_epoch, std::move(target_nodes));
+  return {};
+}
+
+void Core::become_only_voter(uint64_t recovery_epoch, std::vector<NodeId> target_nodes) {
+  enter_term(Term(recovery_epoch * kTermsPerEpoch));
   hard_state_.vote = self_;
   hard_state_.is_verified = true;
-  become_leader(configuration);
-  return {};
+  become_leader(Configuration{.voters = {self_}, .target_nodes = std::move(target_nodes)});
 }
 
 void Core::receive_message(Member sender, Message message) {

@@ -32,6 +32,8 @@ class Core {
   void bootstrap_group(std::vector<Member> voters, bool is_verified = false);
   // See Group::force_recovery.
   Status force_recovery();
+  // See Host::restart_empty_group.
+  Status restart_empty(uint64_t recovery_epoch, std::vector<NodeId> target_nodes);
 
   void receive_message(Member sender, Message message);
   void advance_tick();
@@ -113,6 +115,7 @@ class Core {
   void reset_campaign_history();
   void handle_vote_response(Member sender, const VoteResponse& response);
   void handle_transfer_request(const TransferRequest& request);
+  void become_only_voter(uint64_t recovery_epoch, std::vector<NodeId> target_nodes);
   void become_leader(const std::optional<Configuration>& forced_configuration);
 
   void follow_leader(Member leader);

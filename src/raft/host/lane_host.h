@@ -18,6 +18,8 @@ class LaneHost final : public Host {
            StateMachineFactory& factory);
 
   Status start_group(ShardId shard, std::vector<Member> voters, bool is_verified) override;
+  Status restart_empty_group(ShardId shard, uint64_t recovery_epoch,
+                             std::vector<NodeId> target_nodes) override;
   void remove_group(ShardId shard, LogPosition committed_position) override;
   [[nodiscard]] Group* find_group(ShardId shard) override { return find_replica(shard); }
   [[nodiscard]] std::vector<GroupStatus> get_group_statuses() const override;
@@ -56,6 +58,8 @@ class LaneHost final : public Host {
   Replica* find_replica(ShardId shard);
   void recover_replicas();
   Replica* open_replica(const RecoveredGroup& stored);
+  // Requires a tombstone. Returns nullptr unless its state has been destroyed.
+  Replica* recreate_replica(ShardId shard);
   Replica* create_replica_for(ShardId shard, const Message& message);
   void remove_replica(Replica& replica, LogPosition position);
   void store_tombstone(ShardId shard, LogPosition position, HardState hard_state);

@@ -346,6 +346,18 @@ bool Replica::has_healthy_successor() const {
          std::ranges::any_of(leader->get_followers(), &Progress::can_succeed_leader);
 }
 
+Status Replica::restart_empty(uint64_t recovery_epoch, std::vector<NodeId> target_nodes) {
+  if (snapshot_receiver_.is_committing()) {
+    return make_error(ErrorCode::kUnavailable, "shard_id={} is installing a snapshot", shard_);
+  }
+  RETURN_IF_ERROR(core_.restart_empty(recovery_epoch, std::move(target_nodes)));
+  spdlog::warn(
+      "forced recovery: this node is now the only voter of shard_id={}, which restarts empty",
+      shard_.value);
+  schedule_flush();
+  return {};
+}
+
 Status Replica::force_recovery() {
   if (snapshot_receiver_.is_committing()) {
     return make_error(ErrorCode::kUnavailable, "shard_id={} is installing a snapshot", shard_);

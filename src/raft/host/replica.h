@@ -24,6 +24,8 @@ class Replica final : public Group {
   void end_leadership();
   // Logs what the replica may lose if `term` follows a forced recovery that it has not seen.
   void report_forced_recovery(Term term);
+  // See Host::restart_empty_group.
+  Status restart_empty(uint64_t recovery_epoch, std::vector<NodeId> target_nodes);
   Core& get_core() { return core_; }
 
   void receive_message(Member sender, Message message);

@@ -17,6 +17,8 @@ constexpr Duration kDestroyRetryDelay = 1s;
 // Returns true if `message` shows that its recipient is a member at a point after `position`.
 bool implies_membership_after(const Message& message, LogPosition position) {
   if (const auto* append = std::get_if<AppendRequest>(&message.body)) {
+    // The log of a forced recovery can be shorter.
+    if (get_recovery_epoch(message.term) > get_recovery_epoch(position.term)) return true;
     return message.term >= position.term && append->commit_index > position.index;
   }
   const auto* vote = std::get_if<VoteRequest>(&message.body);
@@ -89,10 +91,15 @@ Replica* LaneHost::create_replica_for(ShardId shard, const Message& message) {
       std::holds_alternative<AppendRequest>(message.body)) {
     store_tombstone(shard, {}, tombstone.hard_state);
   }
+  return recreate_replica(shard);
+}
+
+Replica* LaneHost::recreate_replica(ShardId shard) {
+  const Tombstone tombstone = tombstones_.at(shard);
   if (tombstone.stage != Tombstone::Stage::kDestroyed) return nullptr;
 
   record_coverage("raft.recreate_replica");
-  tombstones_.erase(found);
+  tombstones_.erase(shard);
   HardState hard_state = tombstone.hard_state;
   hard_state.is_removed = false;
   submit_writes({make_log_reset(shard, {}, hard_state)}, [] {});
@@ -120,6 +127,26 @@ Status LaneHost::start_group(ShardId shard, std::vector<Member> voters, bool is_
     replica->schedule_flush();
   }
   return {};
+}
+
+Status LaneHost::restart_empty_group(ShardId shard, uint64_t recovery_epoch,
+                                     std::vector<NodeId> target_nodes) {
+  if (!owns_shard(shard)) {
+    return make_error(ErrorCode::kInvalidArgument, "shard_id={} does not belong to lane={}", shard,
+                      options_.lane);
+  }
+  Replica* replica = find_replica(shard);
+  if (const auto tombstone = tombstones_.find(shard); tombstone != tombstones_.end()) {
+    if (tombstone->second.stage == Tombstone::Stage::kDamaged)
+      store_tombstone(shard, {}, tombstone->second.hard_state);
+    replica = recreate_replica(shard);
+  } else if (replica == nullptr) {
+    replica = open_replica({.shard = shard});
+  }
+  if (replica == nullptr)
+    return make_error(ErrorCode::kUnavailable,
+                      "an earlier replica of shard_id={} is being destroyed", shard);
+  return replica->restart_empty(recovery_epoch, std::move(target_nodes));
 }
 
 void LaneHost::remove_group(ShardId shard, LogPosition committed_position) {

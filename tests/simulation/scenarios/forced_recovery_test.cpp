@@ -20,6 +20,7 @@ TEST_F(LeaseTest, AnnouncedRecoveryClearsCaches) {
   ASSERT_TRUE(is_ok(simulator_.run_task(admin::change_cluster_map(
       cluster_.get_admin_connection(), controller::AnnounceRecoveryRequest()))));
   EXPECT_FALSE(is_texture_cached());
+  ASSERT_TRUE(is_ok(cluster_.finish_recovery()));
 }
 
 }  // namespace

@@ -1,10 +1,10 @@
 // Handovers, drains and the reported health under failures that overlap.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "admin/fsck/context.h"
 #include "admin/maintenance.h"
 #include "admin/map_change.h"
+#include "admin/snapshots.h"
 #include "chunk/peers.h"
 #include "controller/commands/snapshot_requests.h"
 #include "simulation/scenarios/handover_fixture.h"
@@ -352,8 +352,11 @@ class CorruptBlockTest : public HandoverTest {
     published_files_.at("/frame").resize(size);
   }
   void expect_finding(bool is_readable) {
-    EXPECT_EQ(count_findings(admin::DamageKind::kUnreadableChunk), is_readable ? 0 : 1);
-    EXPECT_EQ(count_findings(admin::DamageKind::kDegradedChunk), is_readable ? 1 : 0);
+    // One check, because a rebuild on other disks can finish before a second one.
+    const admin::FsckReport report = cluster_->run_fsck();
+    ASSERT_EQ(report.findings.size(), 1) << admin::format_fsck_text(report);
+    EXPECT_EQ(report.findings[0].kind, is_readable ? admin::DamageKind::kDegradedChunk
+                                                   : admin::DamageKind::kUnreadableChunk);
     EXPECT_EQ(run_client(read_published_files()).has_value(), is_readable);
   }
 };
@@ -365,15 +368,17 @@ TEST_F(CorruptBlockTest, FsckReportsCopiesWithTheSameCorruptBlockAsUnreadable) {
   expect_finding(/*is_readable=*/false);
 }
 
-TEST_F(CorruptBlockTest, FsckReportsACorruptBlockBeyondTheFileSizeAsDegraded) {
+TEST_F(CorruptBlockTest, FsckReportsACorruptBlockBeyondTheFileSizeAsPartlyCorrupt) {
   start_with_files(make_disk_options(3, 1, 60min), 0);
   ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 300'000))));
   truncate_file(256 << 10);
   for (const uint32_t node : {0, 1, 2}) corrupt_segments(node, 290'000);
-  expect_finding(/*is_readable=*/true);
+  EXPECT_EQ(count_findings(admin::DamageKind::kUnreadableChunk), 0);
+  EXPECT_EQ(count_findings(admin::DamageKind::kPartlyCorruptChunk), 1);
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
 }
 
-TEST_F(CorruptBlockTest, KnownIssueFsckIgnoresAnUnreferencedCorruptBlockOfTheLastCopy) {
+TEST_F(CorruptBlockTest, FsckIgnoresAnUnreferencedCorruptBlockOfTheLastCopy) {
   ClusterOptions options = make_disk_options(1, 1, 60min);
   options.specification.replica_count = 1;
   start_with_files(options, 0);
@@ -381,10 +386,32 @@ TEST_F(CorruptBlockTest, KnownIssueFsckIgnoresAnUnreferencedCorruptBlockOfTheLas
   truncate_file(256 << 10);
   corrupt_segments(0, 290'000);
   ASSERT_TRUE(is_ok(run_client(read_published_files())));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_findings(admin::DamageKind::kUnreadableChunk), 0),
-                          "count_findings");
+  EXPECT_EQ(count_findings(admin::DamageKind::kUnreadableChunk), 0);
   corrupt_segments(0, 100'000);
   EXPECT_EQ(count_findings(admin::DamageKind::kUnreadableChunk), 1);
+}
+
+TEST_F(CorruptBlockTest, FsckRepairsAPartlyCorruptChunkExceptInSnapshots) {
+  start_with_files(make_disk_options(3, 1, 60min), 0);
+  ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 300'000))));
+  truncate_file(256 << 10);
+  admin::ClusterConnection& connection = cluster_->get_admin_connection();
+  ASSERT_TRUE(is_ok(simulator_.run_task(
+      admin::change_cluster_map(connection, controller::CreateSnapshotRequest{"daily"}))));
+  for (const uint32_t node : {0, 1, 2}) {
+    corrupt_segments(node, 290'000);
+    get_disk(node).set_capacity(uint64_t{1} << 40);
+  }
+  const admin::FsckReport report =
+      simulator_.run_task(admin::run_fsck(connection, {.repairs_damage = true}));
+  EXPECT_EQ(report.repairs.size(), 1);
+  ASSERT_EQ(report.findings.size(), 1);
+  EXPECT_EQ(report.findings[0].kind, admin::DamageKind::kPartlyCorruptChunk);
+  EXPECT_NE(report.findings[0].description.find("daily"), std::string::npos);
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(connection, "daily"))));
+  simulator_.run_for(1min);
+  expect_intact_files();
+  EXPECT_TRUE(is_ok(cluster_->wait_until_healthy()));
 }
 
 TEST_F(CorruptBlockTest, FsckReportsACorruptBlockOfAnOlderSnapshotAsUnreadable) {

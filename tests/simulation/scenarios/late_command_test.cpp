@@ -1,6 +1,7 @@
 // Administrative commands whose requests reach the controller late or twice.
 #include "admin/exports.h"
 #include "admin/maintenance.h"
+#include "admin/recovery.h"
 #include "admin/snapshots.h"
 #include "runtime/wait_for_all.h"
 #include "simulation/scenarios/file_system_test.h"
@@ -180,6 +181,7 @@ class RecoveredScheduleTest : public FileSystemTest {
     const auto plans = plan_recovery(cluster_.collect_status().value(), lost_nodes).value();
     for (const admin::RecoveryPlan& plan : plans)
       ASSERT_TRUE(is_ok(simulator_.run_task(recover_shard(cluster_.get_admin_connection(), plan))));
+    ASSERT_TRUE(is_ok(cluster_.finish_recovery()));
   }
 };
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "admin/maintenance.h"
+#include "admin/recovery.h"
 #include "simulation/scenarios/file_system_test.h"
 
 namespace reelfs::simulation {

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "admin/maintenance.h"
+#include "admin/recovery.h"
 #include "admin/snapshots.h"
 #include "chunk/garbage_query.h"
 #include "support/cluster_test.h"
@@ -31,6 +32,7 @@ class LostNodeTest : public ClusterTest {
       ASSERT_TRUE(
           is_ok(simulator_.run_task(recover_shard(cluster_->get_admin_connection(), plan))));
     }
+    ASSERT_TRUE(is_ok(cluster_->finish_recovery()));
   }
   // Also replaces the session, which the recovery ends.
   void recover_without(const std::vector<NodeId>& lost_nodes) {

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "admin/maintenance.h"
+#include "admin/recovery.h"
 #include "support/cluster_test.h"
 
 namespace reelfs::admin {

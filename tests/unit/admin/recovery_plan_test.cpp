@@ -1,6 +1,6 @@
-#include <gtest/gtest-spi.h>
 
-#include "admin/maintenance.h"
+
+#include "admin/recovery.h"
 #include "support/cluster_test.h"
 
 namespace reelfs::admin {
@@ -9,6 +9,8 @@ namespace {
 // Three of four nodes are lost.
 class RecoveryPlanTest : public ClusterTest {
  protected:
+  static constexpr int kMaximumAttemptCount = 1000;
+
   void SetUp() override { start_nodes(4); }
   void start_nodes(size_t node_count) {
     simulation::ClusterOptions options = make_options(node_count);
@@ -32,6 +34,12 @@ class RecoveryPlanTest : public ClusterTest {
     for (const RecoveryPlan& plan : *plans)
       ASSERT_TRUE(
           is_ok(simulator_.run_task(recover_shard(cluster_->get_admin_connection(), plan))));
+  }
+
+  void repair_tree() {
+    const FsckReport report =
+        simulator_.run_task(repair_recovered_tree(cluster_->get_admin_connection()));
+    EXPECT_TRUE(report.is_clean()) << format_fsck_text(report);
   }
 
   void replace_session() {
@@ -61,9 +69,7 @@ TEST_F(RecoveryPlanTest, ShardThatAlsoAwaitsAnUnnamedNodeIsReported) {
 
 TEST_F(RecoveryPlanTest, ShardWithoutASurvivorDoesNotPreventTheRecoveryOfOthers) {
   ASSERT_NO_FATAL_FAILURE(recover_from_survivor());
-  const ClusterStatus status = collect_status();
-  for (size_t index = 0; index < status.shards.size(); ++index)
-    EXPECT_EQ(status.shards[index].leader.has_value(), has_survivor(initial_shards_[index]));
+  for (const ShardHealth& shard : collect_status().shards) EXPECT_TRUE(shard.leader.has_value());
 }
 
 TEST_F(RecoveryPlanTest, SessionOfAHomeShardWithoutASurvivorExpiresAtItsNextWrite) {
@@ -84,8 +90,7 @@ TEST_F(RecoveryPlanTest, SessionOfAHomeShardWithoutASurvivorExpiresAtItsNextWrit
   EXPECT_TRUE(is_ok(run_client(session_->call(request))));
 }
 
-// The check is expected to fail, because nothing marks such a shard as lost.
-TEST_F(RecoveryPlanTest, KnownIssueCallToAShardWithoutASurvivorReturns) {
+TEST_F(RecoveryPlanTest, CallToAShardWithoutASurvivorReturns) {
   ASSERT_NO_FATAL_FAILURE(recover_from_survivor());
   const auto lost = std::ranges::find_if_not(
       initial_shards_, [this](const ShardHealth& shard) { return has_survivor(shard); });
@@ -96,14 +101,49 @@ TEST_F(RecoveryPlanTest, KnownIssueCallToAShardWithoutASurvivorReturns) {
   const auto reply =
       start_on_loop(client_->process.get_main_loop(), client_->client.call(route, request));
   simulator_.run_for(45s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.is_ready()), "is_ready");
+  ASSERT_TRUE(reply.is_ready());
+  EXPECT_TRUE(has_error(simulator_.run_task(reply.get_value()), ErrorCode::kStaleInode));
+}
+
+TEST_F(RecoveryPlanTest, RemovalOfASurplusNameKeepsTheFile) {
+  // Only the root's shard loses the rename, because the other has no replica on the stopped node.
+  const std::vector<NodeId> voters = initial_shards_.front().voters;
+  const auto has_stopped_voter = [&](InodeId inode) {
+    return std::ranges::count(initial_shards_[get_home_shard(inode).value].voters, voters[0]) > 0;
+  };
+  InodeId directory = kRootInode;
+  std::string path;
+  for (int attempt = 0; has_stopped_voter(directory); ++attempt) {
+    ASSERT_LT(attempt, kMaximumAttemptCount);
+    path = fmt::format("/shot-{}/", attempt);
+    directory = run_client(client::create_directories(*session_, {}, path)).value();
+  }
+  ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 100))));
+  const InodeId removed_inode = run_client(publish_file("/removed", 100)).value();
+  simulator_.run_for(1s);
+  cluster_->get_host(voters[0]).kill_process();
+  ASSERT_TRUE(
+      is_ok(run_client(session_->rename_entry({}, {kRootInode, "frame"}, {directory, "frame"}))));
+  published_files_ = {{path + "frame", published_files_.at("/frame")}};
+  simulator_.run_for(5s);
+  for (const NodeId node : {voters[1], voters[2]}) cluster_->get_host(node).kill_process();
+  cluster_->start_node(voters[0]);
+  ASSERT_NO_FATAL_FAILURE(recover_without_nodes({voters[1], voters[2]}));
+  simulator_.run_for(5s);
+  replace_session();
+  for (const char* name : {"frame", "removed"})
+    ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, name}))));
+  simulator_.run_for(2min);
+  repair_tree();
+  simulator_.run_for(2min);
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+  EXPECT_TRUE(
+      has_error(run_client(session_->get_attributes(removed_inode)), ErrorCode::kStaleInode));
 }
 
 // Five of eight nodes are lost, so some shards keep their majority and others have no survivor.
 class PartialRecoveryTest : public RecoveryPlanTest {
  protected:
-  static constexpr int kMaximumAttemptCount = 1000;
-
   void SetUp() override { start_nodes(8); }
 
   [[nodiscard]] ptrdiff_t count_survivors(ShardId shard) const {
@@ -135,8 +175,37 @@ class PartialRecoveryTest : public RecoveryPlanTest {
   std::vector<NodeId> lost_nodes_{NodeId(3), NodeId(4), NodeId(5), NodeId(6), NodeId(7)};
 };
 
-// The check is expected to fail, because the holder's session ends only in its client.
-TEST_F(PartialRecoveryTest, KnownIssueLockTakenAfterTheRecoveryIsReleased) {
+TEST_F(PartialRecoveryTest, NoShardRestartsEmptyWhileAnUnnamedNodeIsAbsent) {
+  for (const NodeId node : lost_nodes_) cluster_->get_host(node).cut_power();
+  cluster_->get_host(NodeId(2)).cut_power();
+  simulator_.run_for(5s);
+  const ClusterStatus status = collect_status();
+  EXPECT_TRUE(std::ranges::none_of(plan_recovery(status, lost_nodes_).value(),
+                                   &RecoveryPlan::restarts_empty));
+  EXPECT_TRUE(has_error(check_survivors(status, lost_nodes_), ErrorCode::kUnavailable));
+}
+
+TEST_F(PartialRecoveryTest, EmptyShardIssuesNoInodeNumberAgainAndTheTreeIsRepaired) {
+  const InodeId lost_inode = run_client(create_file(0)).value();
+  simulator_.run_for(1s);
+  ASSERT_NO_FATAL_FAILURE(recover_without_nodes(lost_nodes_));
+  simulator_.run_for(5s);
+  repair_tree();
+  replace_session();
+  InodeId new_inode = kRootInode;
+  for (int attempt = 0; get_home_shard(new_inode) != get_home_shard(lost_inode); ++attempt) {
+    ASSERT_LT(attempt, kMaximumAttemptCount);
+    new_inode = run_client(publish_file(fmt::format("/new-{}/frame", attempt), 1)).value();
+  }
+  EXPECT_GT(new_inode.value, lost_inode.value + (uint64_t{1} << 31));
+  // Their old logs are longer, and are discarded.
+  for (const NodeId node : lost_nodes_) cluster_->start_node(node);
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  EXPECT_TRUE(has_error(run_client(session_->get_attributes(lost_inode)), ErrorCode::kStaleInode));
+  EXPECT_TRUE(cluster_->run_fsck().is_clean());
+}
+
+TEST_F(PartialRecoveryTest, SessionOfAnEmptyHomeShardIsFencedAndLosesItsLock) {
   constexpr FileLock kLock{.owner = LockOwnerId(1), .type = LockType::kExclusive};
   const InodeId intact_inode = run_client(create_file(3)).value();
   const InodeId recovered_inode = run_client(create_file(2)).value();
@@ -145,21 +214,16 @@ TEST_F(PartialRecoveryTest, KnownIssueLockTakenAfterTheRecoveryIsReleased) {
         run_client(session_->open_file({}, intact_inode, {.access_mask = kAccessWrite})).value());
   };
   ASSERT_TRUE(select_session(0));
+  ASSERT_FALSE(run_client(open_intact_file().set_lock(kLock)).value().has_value());
   simulator_.run_for(1s);
   ASSERT_NO_FATAL_FAILURE(recover_without_nodes(lost_nodes_));
   simulator_.run_for(10s);
-
-  client::OpenFile& holder = open_intact_file();
-  ASSERT_FALSE(run_client(holder.set_lock(kLock)).value().has_value());
-  const WriteRequest request{
-      .inode = recovered_inode, .offset = 0, .data = Bytes(std::string("new"))};
-  ASSERT_TRUE(has_error(run_client(session_->call(request)), ErrorCode::kSessionExpired));
-  std::ignore = run_client(holder.close_file());
-  simulator_.run_for(10s);
-
+  for (const InodeId inode : {intact_inode, recovered_inode}) {
+    const WriteRequest request{.inode = inode, .offset = 0, .data = Bytes(std::string("new"))};
+    EXPECT_TRUE(has_error(run_client(session_->call(request)), ErrorCode::kSessionExpired));
+  }
   ASSERT_TRUE(select_session(3));
-  const bool has_conflict = run_client(open_intact_file().set_lock(kLock)).value().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_conflict), "has_conflict");
+  EXPECT_FALSE(run_client(open_intact_file().set_lock(kLock)).value().has_value());
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "admin/maintenance.h"
+#include "admin/recovery.h"
 #include "admin/row_scan.h"
 #include "metadata/content/content_rows.h"
 #include "metadata/messages.h"

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/maintenance.h"
+#include "admin/recovery.h"
 #include "admin/snapshot_diff.h"
 #include "admin/snapshot_history.h"
 #include "admin/snapshots.h"
@@ -178,6 +179,7 @@ TEST_F(IncompleteSnapshotTest, SnapshotThatARecoveredShardLacksFailsDiffAndFsck)
   const auto plans = plan_recovery(collect_status(), {voters[1], voters[2]}).value();
   for (const RecoveryPlan& plan : plans)
     ASSERT_TRUE(is_ok(simulator_.run_task(recover_shard(cluster_->get_admin_connection(), plan))));
+  ASSERT_TRUE(is_ok(cluster_->finish_recovery()));
   ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
   create_snapshot("tuesday");
 

@@ -4,6 +4,7 @@
 
 #include "admin/inspection.h"
 #include "admin/maintenance.h"
+#include "admin/recovery.h"
 #include "support/cluster_test.h"
 
 namespace reelfs::admin {
@@ -150,11 +151,12 @@ TEST_F(StatusTest, RecoveryRestartsShardsFromTheLastReplica) {
   const auto plans = plan_recovery(collect_status(), lost_nodes);
   ASSERT_TRUE(is_ok(plans)) << format_status_text(collect_status());
   EXPECT_EQ(plans->size(), 7);
-  EXPECT_TRUE(plans->at(1).clears_client_caches);
+  EXPECT_TRUE(plans->at(1).announcement.has_value());
   for (const RecoveryPlan& plan : *plans) {
     EXPECT_EQ(plan.survivor, NodeId(0));
     EXPECT_TRUE(is_ok(simulator_.run_task(recover_shard(cluster_->get_admin_connection(), plan))));
   }
+  ASSERT_TRUE(is_ok(cluster_->finish_recovery()));
   ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
   expect_intact_files();
 }

@@ -1,9 +1,8 @@
 // Large files end up as stripes, however they were written.
-#include <gtest/gtest-spi.h>
-
 #include <cmath>
 
 #include "admin/maintenance.h"
+#include "admin/recovery.h"
 #include "admin/snapshots.h"
 #include "chunk/peers.h"
 #include "support/cluster_test.h"
@@ -109,8 +108,8 @@ class BackgroundEncoderTest : public ClusterTest {
     simulator_.run_for(200ms);
     cluster_->get_host(survivor).kill_process();
     simulator_.run_for(1min);
-    recover_from_replica(survivor);
     EXPECT_EQ(get_coverage_count("file.window_encoded"), 1);
+    recover_from_replica(survivor);
     return run_client(read_published_files());
   }
   // Requires that `survivor` is stopped.
@@ -141,7 +140,13 @@ class BackgroundEncoderTest : public ClusterTest {
     simulation::ClusterOptions options = make_options(node_count);
     options.node.metadata.files.compaction_extent_count = kFileSize / kWriteSize;
     options.node.metadata.files.inline_limit = 0;
+    options.specification.feature_version = feature_version_;
     start_cluster(options);
+    // A node that never starts keeps the feature version from rising.
+    if (feature_version_ < kNewestFeatureVersion) {
+      EXPECT_TRUE(is_ok(simulator_.run_task(
+          admin::add_node(cluster_->get_admin_connection(), "absent:7000", ""))));
+    }
     create_file("log");
     write_range(0, kFileSize);
     simulator_.run_for(200ms);
@@ -164,12 +169,13 @@ class BackgroundEncoderTest : public ClusterTest {
       ASSERT_NO_FATAL_FAILURE(write_range(offset, offset + 1));
     }
   }
-  // The check is expected to fail. No client has changed the file's first `size` bytes.
-  void expect_known_loss_in_recovery(NodeId survivor, size_t size = kFileSize) {
+  // No client has changed the file's first `size` bytes.
+  void expect_intact_after_recovery(NodeId survivor, size_t size = kFileSize) {
     recover_from_replica(survivor);
     const auto file = run_client(client::open_path(*session_, {}, path_)).value();
-    const bool is_readable = run_client(file->read_at(0, size)).has_value();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+    const Result<Bytes> data = run_client(file->read_at(0, size));
+    ASSERT_TRUE(is_ok(data));
+    EXPECT_TRUE(data->get_view() == published_files_[path_].substr(0, size));
   }
   double count_stored_file_versions() {
     const uint64_t byte_count =
@@ -177,8 +183,15 @@ class BackgroundEncoderTest : public ClusterTest {
     return std::round(static_cast<double>(byte_count) / kFileSize);
   }
 
+  FeatureVersion feature_version_ = kNewestFeatureVersion;
   std::string path_;
   client::OpenFile* file_ = nullptr;
+};
+
+// During the upgrade from release 0.4.0.
+class UnlabelledRewriteTest : public BackgroundEncoderTest {
+ protected:
+  UnlabelledRewriteTest() { feature_version_ = kFeatureVersion3; }
 };
 
 TEST_F(BackgroundEncoderTest, CopiesBecomeStripesWithoutAVisibleChange) {
@@ -309,8 +322,7 @@ TEST_F(BackgroundEncoderTest, FilesSurviveARecoveryFromAReplicaWithAHungDisk) {
   SimulatedHost& host = cluster_->get_host(survivor);
   host.set_disk_stalled(true);
   simulator_.run_for(1min);
-  EXPECT_GT(get_coverage_count("file.window_encoded"), 0);
-  EXPECT_LT(get_coverage_count("file.window_encoded"), kFileCount);
+  EXPECT_EQ(get_coverage_count("file.window_encoded"), kFileCount);
   host.cut_power();
   host.set_disk_stalled(false);
   recover_from_replica(survivor);
@@ -329,7 +341,41 @@ TEST_F(BackgroundEncoderTest, CompactedDataSurvivesALeaderChangeAndARecovery) {
   EXPECT_TRUE(is_ok(run_client(read_published_files())));
 }
 
-TEST_F(BackgroundEncoderTest, ReplacedChunksAreFreedWhenTheVoterReturns) {
+TEST_F(BackgroundEncoderTest, CompactionFreesTheOldChunksWithoutAVoter) {
+  compact_file_without_follower();
+  EXPECT_EQ(count_stored_file_versions(), 1);
+}
+
+TEST_F(BackgroundEncoderTest, LabelsSurviveTheReplacementOfEveryDataDisk) {
+  simulation::ClusterOptions options = make_encoding_options(9);
+  options.data_disk_count = 1;
+  options.node.controller.dead_node_timeout = 5s;
+  start_cluster(options);
+  create_file("frame");
+  write_range(0, kFileSize);
+  simulator_.run_for(200ms);
+  const NodeId survivor = find_root_follower();
+  cluster_->get_host(survivor).kill_process();
+  run_until_next("file.window_encoded");
+  for (NodeId node; node.value < options.node_count; node = node.get_next()) {
+    if (node == survivor) continue;
+    cluster_->replace_data_disk(node, 0);
+    simulator_.run_for(5s);
+    ASSERT_TRUE(is_ok(simulator_.run_task(
+        admin::set_disk_state(cluster_->get_admin_connection(), {node, DiskIndex(1)},
+                              NodeState::kRemoved, /*accepts_data_loss=*/true))));
+    simulator_.run_for(20s);
+  }
+  expect_intact_after_recovery(survivor);
+}
+
+TEST_F(UnlabelledRewriteTest, CompactedDataSurvivesARecovery) {
+  const NodeId survivor = compact_file_without_follower(9);
+  ASSERT_EQ(collect_status().map->feature_version, kFeatureVersion3);
+  expect_intact_after_recovery(survivor);
+}
+
+TEST_F(UnlabelledRewriteTest, ReplacedChunksAreFreedWhenTheVoterReturns) {
   const NodeId follower = compact_file_without_follower();
   EXPECT_EQ(count_stored_file_versions(), 2);
   cluster_->start_node(follower);
@@ -337,7 +383,7 @@ TEST_F(BackgroundEncoderTest, ReplacedChunksAreFreedWhenTheVoterReturns) {
   EXPECT_EQ(count_stored_file_versions(), 1);
 }
 
-TEST_F(BackgroundEncoderTest, ReplacedChunksAreLimitedByTheFileSizeAcrossLeaderChanges) {
+TEST_F(UnlabelledRewriteTest, ReplacedChunksAreLimitedByTheFileSizeAcrossLeaderChanges) {
   const NodeId follower = compact_file_without_follower();
   for (int term = 0; term < 2; ++term) {
     force_compactions(0, 6);
@@ -357,25 +403,25 @@ TEST_F(BackgroundEncoderTest, ReplacedChunksAreLimitedByTheFileSizeAcrossLeaderC
   EXPECT_EQ(count_stored_file_versions(), 2);
 }
 
-// The check is expected to fail: compactions of the second block exhaust the file's limit.
-TEST_F(BackgroundEncoderTest, KnownIssueRepeatedlyCompactedFileSurvivesARecovery) {
+// Compactions of the second block replace several times the size of the file.
+TEST_F(BackgroundEncoderTest, RepeatedlyCompactedFileSurvivesARecovery) {
   constexpr size_t kSecondBlockOffset = 4 << 20;
   const NodeId survivor = write_file_and_stop_follower(9);
   write_range(kSecondBlockOffset, kSecondBlockOffset + kFileSize);
   force_compactions(kSecondBlockOffset, 6);
   write_range(kFileSize, kFileSize + 1);
   simulator_.run_for(1min);
-  expect_known_loss_in_recovery(survivor);
+  expect_intact_after_recovery(survivor);
 }
 
-TEST_F(BackgroundEncoderTest, KnownIssueCompactedDataSurvivesARecoveryInAnAlmostFullCluster) {
+TEST_F(BackgroundEncoderTest, CompactedDataSurvivesARecoveryInAnAlmostFullCluster) {
   const NodeId survivor = compact_file_without_follower(7);
   fill_most_of_the_disks(uint64_t{97} << 30, uint64_t{100} << 30);
   simulator_.run_for(40s);
-  expect_known_loss_in_recovery(survivor);
+  expect_intact_after_recovery(survivor);
 }
 
-TEST_F(BackgroundEncoderTest, KnownIssueCompactedPartOfATruncatedStripeSurvivesARecovery) {
+TEST_F(BackgroundEncoderTest, CompactedPartOfATruncatedStripeSurvivesARecovery) {
   constexpr size_t kCompactedSize = chunk::kMaximumChunkSize;
   simulation::ClusterOptions options = make_encoding_options();
   options.node.metadata.files.compaction_extent_count = 4;
@@ -389,11 +435,10 @@ TEST_F(BackgroundEncoderTest, KnownIssueCompactedPartOfATruncatedStripeSurvivesA
   force_compactions(kWriteSize, 1);
   truncate_file(kCompactedSize);
   simulator_.run_for(1min);
-  expect_known_loss_in_recovery(survivor, kWriteSize);
+  expect_intact_after_recovery(survivor, kWriteSize);
 }
 
-// The check is expected to fail: the replaced chunks take twice the size of the overwritten file.
-TEST_F(BackgroundEncoderTest, KnownIssueOverwritesWithoutAVoterLeaveTheAvailableSpace) {
+TEST_F(BackgroundEncoderTest, OverwritesWithoutAVoterLeaveTheAvailableSpace) {
   simulation::ClusterOptions options = make_options(3);
   options.node.metadata.files.compaction_extent_count = kFileSize / kWriteSize;
   // Each deleted chunk returns its space.
@@ -410,11 +455,10 @@ TEST_F(BackgroundEncoderTest, KnownIssueOverwritesWithoutAVoterLeaveTheAvailable
   ASSERT_TRUE(is_ok(run_client(file_->allocate_range(allocation))));
   force_compactions(kWriteSize, 3);
   simulator_.run_for(1min);
-  const Status status = run_client(file_->allocate_range(allocation));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_error(status, ErrorCode::kNoSpace)), "kNoSpace");
+  EXPECT_TRUE(is_ok(run_client(file_->allocate_range(allocation))));
 }
 
-TEST_F(BackgroundEncoderTest, ReplacedChunksOfARemovedFileAreFreedWithoutTheVoter) {
+TEST_F(UnlabelledRewriteTest, ReplacedChunksOfARemovedFileAreFreedWithoutTheVoter) {
   compact_file_without_follower();
   ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "log"}))));
   ASSERT_TRUE(is_ok(run_client(session_->close_session())));
@@ -422,20 +466,18 @@ TEST_F(BackgroundEncoderTest, ReplacedChunksOfARemovedFileAreFreedWithoutTheVote
   EXPECT_EQ(count_stored_file_versions(), 0);
 }
 
-TEST_F(BackgroundEncoderTest, ReplacedChunksAreFreedInAnAlmostFullClusterWithoutTheVoter) {
+TEST_F(UnlabelledRewriteTest, ReplacedChunksAreFreedInAnAlmostFullClusterWithoutTheVoter) {
   compact_file_without_follower();
   fill_most_of_the_disks(uint64_t{97} << 30, uint64_t{100} << 30);
   simulator_.run_for(40s);
   EXPECT_EQ(count_stored_file_versions(), 1);
 }
 
-// The check is expected to fail: the encoder continues once the stopped replica has been replaced.
-TEST_F(BackgroundEncoderTest, KnownIssueFileSurvivesARecoveryFromAReplacedReplica) {
+TEST_F(BackgroundEncoderTest, FileSurvivesARecoveryFromAReplacedReplica) {
   simulation::ClusterOptions options = make_encoding_options(9);
   options.node.controller.dead_node_timeout = 5s;
   start_cluster(options);
-  const bool is_readable = read_file_after_recovery().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  EXPECT_TRUE(is_ok(read_file_after_recovery()));
 }
 
 TEST_F(BackgroundEncoderTest, OldFilesAreScannedOnceWhenTheClusterHasGrown) {

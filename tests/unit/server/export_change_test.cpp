@@ -4,6 +4,7 @@
 #include "admin/exports.h"
 #include "admin/maintenance.h"
 #include "admin/map_change.h"
+#include "admin/recovery.h"
 #include "controller/commands/snapshot_requests.h"
 #include "protocol/export_operations.h"
 #include "restricted_client.h"

@@ -164,6 +164,7 @@ TEST_P(LinkDirectoryTest, ForcedRecoveryRepeatsTheDiscardedPartOfTheScan) {
   for (const admin::RecoveryPlan& plan : plans)
     ASSERT_TRUE(
         is_ok(simulator_.run_task(admin::recover_shard(cluster_->get_admin_connection(), plan))));
+  ASSERT_TRUE(is_ok(cluster_->finish_recovery()));
   ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
   ASSERT_TRUE(wait_for_backfill());
   expect_recorded_links();

@@ -1,0 +1,201 @@
+#include "admin/recovery.h"
+
+#include <algorithm>
+
+#include "admin/display_text.h"
+#include "admin/map_change.h"
+#include "admin/row_scan.h"
+#include "controller/requests.h"
+#include "metadata/maintenance/rewrite_rows.h"
+#include "server/requests.h"
+
+namespace reelfs::admin {
+namespace {
+
+constexpr Duration kRecoveryTimeout = 10s;
+constexpr Duration kChunkRecoveryPollInterval = 500ms;
+
+bool awaits_only_lost_nodes(const ShardHealth& shard, const std::vector<NodeId>& lost_nodes) {
+  return !shard.awaited_nodes.empty() && std::ranges::all_of(shard.awaited_nodes, [&](NodeId node) {
+    return std::ranges::count(lost_nodes, node) > 0;
+  });
+}
+
+std::vector<const raft::GroupStatus*> list_answering_replicas(const ClusterStatus& status) {
+  std::vector<const raft::GroupStatus*> replicas;
+  for (const Result<controller::NodeStatus>& node : status.nodes) {
+    if (!node) continue;
+    for (const controller::ReplicaStatus& replica : node->replicas)
+      replicas.push_back(&replica.group);
+  }
+  return replicas;
+}
+
+std::optional<NodeId> choose_survivor(const ClusterStatus& status, ShardId shard) {
+  const raft::GroupStatus* survivor = nullptr;
+  for (const raft::GroupStatus* replica : list_answering_replicas(status)) {
+    if (replica->shard != shard || replica->configuration.voters.empty()) continue;
+    if (survivor == nullptr || survivor->last_position < replica->last_position) survivor = replica;
+  }
+  if (survivor != nullptr) return survivor->self.node;
+  return std::nullopt;
+}
+
+// Also true if the lost nodes already run on empty disks.
+bool has_lost_every_replica(const ClusterStatus& status, const ShardHealth& shard,
+                            const std::vector<NodeId>& lost_nodes) {
+  const std::vector<NodeId>& replicas = status.map->find_shard(shard.shard)->replicas;
+  return !shard.leader && !choose_survivor(status, shard.shard) &&
+         (awaits_only_lost_nodes(shard, lost_nodes) ||
+          (shard.awaited_nodes.empty() &&
+           std::ranges::find_first_of(replicas, lost_nodes) != replicas.end()));
+}
+
+// Returns the node on which `shard`, which has lost every replica, restarts empty.
+Result<NodeId> choose_restart_node(const ClusterStatus& status, ShardId shard,
+                                   const std::vector<NodeId>& lost_nodes) {
+  const auto make_refusal = [](std::string cause) {
+    return make_error({ErrorCode::kUnavailable, std::move(cause)});
+  };
+  const ShardInfo& info = *status.map->find_shard(shard);
+  if (shard == kControllerShard) return make_refusal("the controller cannot restart empty");
+  if (!info.accepts_directories && !info.initial_disks.empty())
+    return make_refusal("it is new and empty, and the controller replaces it");
+  if (status.map->feature_version < kFeatureVersion4)
+    return make_refusal("to restart it empty, finish the upgrade and repeat this command");
+  std::vector<NodeId> nodes;
+  for (const NodeInfo& node : status.map->nodes) {
+    if (node.state == NodeState::kRemoved) continue;
+    if (status.nodes[node.id.value]) {
+      nodes.push_back(node.id);
+    } else if (std::ranges::count(lost_nodes, node.id) == 0) {
+      return make_refusal(fmt::format(
+          "node {} may have an old one; start it, or name it with --lost-node", node.id));
+    }
+  }
+  if (nodes.empty()) return make_refusal("no node answers");
+  const auto replica = std::ranges::find_first_of(info.replicas, nodes);
+  return replica != info.replicas.end() ? *replica : nodes[shard.value % nodes.size()];
+}
+
+uint64_t find_highest_recovery_epoch(const ClusterStatus& status) {
+  uint64_t epoch = 0;
+  for (const raft::GroupStatus* replica : list_answering_replicas(status))
+    epoch = std::max(epoch, raft::get_recovery_epoch(replica->term));
+  return epoch;
+}
+
+}  // namespace
+
+Task<ClusterStatus> wait_for_lost_node_expiry(ClusterConnection& connection) {
+  co_await sleep_for(kLostNodeExpiryTime);
+  co_return co_await collect_status(connection);
+}
+
+Status check_survivors(const ClusterStatus& status, const std::vector<NodeId>& lost_nodes) {
+  std::vector<std::string> names;
+  std::string cause;
+  for (const ShardHealth& shard : status.shards) {
+    if (!has_lost_every_replica(status, shard, lost_nodes)) continue;
+    const Result<NodeId> node = choose_restart_node(status, shard.shard, lost_nodes);
+    if (node) continue;
+    names.push_back(format_shard_name(shard.shard));
+    cause = node.error().message;
+  }
+  if (names.empty()) return {};
+  return make_error(ErrorCode::kUnavailable, "no node that answers has a replica of shard {}: {}",
+                    fmt::join(names, ", "), cause);
+}
+
+Status check_awaited_nodes(const ClusterStatus& status, const std::vector<NodeId>& lost_nodes) {
+  std::vector<std::string> names;
+  for (const ShardHealth& shard : status.shards) {
+    if (std::ranges::find_first_of(lost_nodes, shard.awaited_nodes) != lost_nodes.end() &&
+        !awaits_only_lost_nodes(shard, lost_nodes))
+      names.push_back(format_shard_name(shard.shard));
+  }
+  if (names.empty()) return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "shard {} also waits for a node that --lost-node does not name; see 'reelfs status'",
+      fmt::join(names, ", "));
+}
+
+Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
+                                                const std::vector<NodeId>& lost_nodes) {
+  std::vector<RecoveryPlan> plans;
+  for (const ShardHealth& shard : status.shards) {
+    if (has_lost_every_replica(status, shard, lost_nodes)) {
+      if (shard.shard == kControllerShard) RETURN_IF_ERROR(check_survivors(status, lost_nodes));
+      if (const Result<NodeId> node = choose_restart_node(status, shard.shard, lost_nodes))
+        plans.push_back({shard.shard, *node, /*restarts_empty=*/true});
+    } else if (awaits_only_lost_nodes(shard, lost_nodes)) {
+      if (const std::optional<NodeId> survivor = choose_survivor(status, shard.shard))
+        plans.push_back({shard.shard, *survivor});
+    }
+  }
+  if (plans.empty()) {
+    RETURN_IF_ERROR(check_survivors(status, lost_nodes));
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no shard waits only for those nodes; see 'reelfs status'");
+  }
+  const auto other_plans = std::ranges::partition(
+      plans, [](const RecoveryPlan& plan) { return plan.shard == kControllerShard; });
+  if (other_plans.empty()) return plans;
+  controller::AnnounceRecoveryRequest& announcement = other_plans.front().announcement.emplace();
+  if (status.map->feature_version < kFeatureVersion4) return plans;
+  announcement.highest_recovery_epoch = find_highest_recovery_epoch(status);
+  for (const RecoveryPlan& plan : other_plans) announcement.survivors[plan.shard] = plan.survivor;
+  return plans;
+}
+
+Task<Status> recover_shard(ClusterConnection& connection, RecoveryPlan plan) {
+  if (plan.announcement) {
+    const Status status = co_await change_cluster_map(connection, *plan.announcement);
+    if (!status)
+      co_return make_error(status.error().code, "a recovery requires the controller: {}",
+                           describe_error(status.error()));
+  }
+  rpc::Channel& channel =
+      connection.get_channel(plan.survivor, connection.get_map().get_lane(plan.shard));
+  if (plan.restarts_empty) {
+    CO_RETURN_IF_ERROR(co_await confirm_map(connection));
+    CO_RETURN_IF_ERROR(co_await channel.call(
+        server::RestartEmptyShardRequest{plan.shard, connection.get_map().maximum_recovery_epoch},
+        kRecoveryTimeout));
+  } else {
+    CO_RETURN_IF_ERROR(
+        co_await channel.call(server::ForceRecoveryRequest{plan.shard}, kNodeCallTimeout));
+  }
+  CO_RETURN_IF_ERROR(co_await channel.call(AwaitLeadershipRequest{plan.shard, kRecoveryTimeout},
+                                           kRecoveryTimeout + kNodeCallTimeout));
+  co_return Status();
+}
+
+Task<FsckReport> repair_recovered_tree(ClusterConnection& connection, FsckOptions options) {
+  options.repairs_damage = true;
+  options.checks_redundancy = false;
+  return run_fsck(connection, std::move(options));
+}
+
+Task<Status> wait_for_chunk_recovery(ClusterConnection& connection) {
+  const std::shared_ptr<const ClusterMap> map = connection.share_map();
+  for (const ShardInfo& shard : map->shards) {
+    while (!shard.is_abandoned) {
+      bool is_scanning = false;
+      const auto read_progress = [&](const storage::Row& row) {
+        const auto recovery = decode_value<metadata::file::ChunkRecoveryRow>(row.value);
+        is_scanning = recovery && recovery->next_block;
+        return false;
+      };
+      CO_RETURN_IF_ERROR(co_await visit_rows(connection, shard.id,
+                                             metadata::Key(metadata::Table::kChunkRecovery),
+                                             kRecoveryTimeout, read_progress));
+      if (!is_scanning) break;
+      co_await sleep_for(kChunkRecoveryPollInterval);
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace reelfs::admin

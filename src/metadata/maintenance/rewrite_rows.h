@@ -1,0 +1,38 @@
+// The rows with which a forced recovery finds rewritten data. All are from feature version 4.
+#pragma once
+
+#include "chunk/chunk_label.h"
+#include "metadata/content/content_rows.h"
+
+namespace reelfs::metadata::file {
+
+// Exists from the plan of a rewrite until that has failed, or is known to be committed.
+struct RewriteRow {
+  chunk::RewriteStamp stamp;
+  ExtentList source;
+  // Instead of `source`, for the move of a tail.
+  FileTail moved_tail;
+  // Set by the step that substitutes them.
+  std::vector<chunk::ChunkReference> new_chunks;
+};
+
+// The state from which one forced recovery continued.
+struct SurvivorState {
+  // Above the epochs of the survivor's chunks.
+  WriteEpoch next_write_epoch;
+  chunk::RewriteStamp last_rewrite;
+};
+
+// Exists from a forced recovery until no extent can be rebound any more; see ChunkRecovery.
+struct ChunkRecoveryRow {
+  // Oldest first. There are several if a recovery had not finished before the next one.
+  std::vector<SurvivorState> survivors;
+  // Unset once every block has been checked. Those of Table::kIncompleteBlock then remain.
+  std::optional<BlockId> next_block;
+};
+
+inline Key make_incomplete_block_key(BlockId block) {
+  return {Table::kIncompleteBlock, block.inode.value, block.index};
+}
+
+}  // namespace reelfs::metadata::file
