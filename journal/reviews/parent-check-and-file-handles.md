@@ -63,3 +63,9 @@ These are [ours](linux-controls-mount.md), and now known issues. No fix was buil
 | A directory's rename behind a full background queue | The wait commits mapped stores before their files are published. Without it, another client could read a published file that lacks them. |
 | A mount that stays read-only | Only root can remount. Without the flag, `access` would grant writes on a read-only export, because the kernel decides it. |
 | Calls after a killed cgroup | A [surviving process](../bugs/mount-daemon/092-killed-watchdog.md) must abort the connection. |
+
+## Guessed file handles
+
+A handle now contains the inode number, and a mount of the whole tree has no capabilities. A squashed root could therefore read a 0644 file below another user's
+0700 directory with `open_by_handle_at`. Such a mount again refuses the handles of evicted inodes, as 0.4.0 did. Checking the ancestors of the file's links instead
+would keep honest handles valid, and was not built. `SquashedRootCannotBypassAPrivateDirectory` is the test.

@@ -30,6 +30,10 @@ Task<Status> serve_handle_lookup(Request& request, KernelName name) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await request.get_session()->get_attributes(inode));
   if (attributes.link_count == 0) co_return make_error(ErrorCode::kStaleInode);
+  // Without a capability, nothing shows that this mount has passed the inode's ancestors.
+  CO_RETURN_IF_ERROR(co_await request.get_session()->refresh_root_squashing());
+  if (request.get_session()->squashes_root() && attributes.capability == Capability())
+    co_return make_error(ErrorCode::kStaleInode);
   request.expect_hidden_reference(/*may_be_mount_point=*/false);
   if (attributes.type == FileType::kDirectory) {
     co_return co_await reply_with_connected_directory(request,

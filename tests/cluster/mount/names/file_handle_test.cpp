@@ -74,6 +74,13 @@ TEST_F(FileHandleTest, HandleWithAnUnknownNodeOrGenerationIsStale) {
   )sh"));
 }
 
+TEST_F(FileHandleTest, SquashedRootCannotBypassAPrivateDirectory) {
+  EXPECT_TRUE(run_script(define_handle_functions() + kSquashRootScript + R"sh(
+    mkdir -m 700 b/private; echo secret >b/private/plate
+    [[ $(run_with_handle a $(get_handle b/private/plate) cat 2>&1) == "Stale file handle"* ]]
+  )sh"));
+}
+
 // The check is expected to fail: the next mount lacks the inode's capability.
 TEST_F(FileHandleTest, KnownIssueHandleOutlastsTheMountOfAnExport) {
   ASSERT_TRUE(run_script(define_handle_functions() + R"sh(
