@@ -19,12 +19,19 @@ constexpr int kTimeoutDecayDivisor = 8;
 constexpr Duration kFirstProbeDelay = 250ms;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 1s;
-// How long a node is suspected if it is not probed.
+// How long a node is suspected if it is not probed, unless is_using_fallback_node extends that.
 constexpr Duration kUnprobedSuspicionDuration = 10s;
 // Each suspicion moves the retries to one more node, which costs that node a handshake. Without a
 // limit on their rate, the clients of a restarting cluster would connect to all of its nodes.
 constexpr Duration kSuspicionInterval = 1s;
 constexpr int kSuspicionBurstCount = 2;
+
+// True while the home node of `route` is suspected and another node is not. Only suspicions advance
+// the search for a reachable node, so ending them would restart it at the best ranks.
+bool is_using_fallback_node(const NodeSelector& selector, const Route& route) {
+  const size_t best_index = selector.select_node(route, {}).value_or(0);
+  return !selector.is_suspected(best_index) && !selector.is_home_node(route, best_index);
+}
 
 }  // namespace
 
@@ -108,6 +115,9 @@ void NodePool::suspect_node(size_t node_index, const Route& route) {
 
 Task<> NodePool::restore_node_later(size_t node_index, Route route, bool requires_probe) {
   co_await sleep_for(add_jitter(requires_probe ? kFirstProbeDelay : kUnprobedSuspicionDuration));
+  while (!requires_probe && selector_.is_suspected(node_index) && !uses_all_lanes_ &&
+         is_using_fallback_node(selector_, route))
+    co_await sleep_for(add_jitter(kUnprobedSuspicionDuration));
   while (requires_probe && selector_.is_suspected(node_index) && selector_.is_member(node_index)) {
     // The probe is a read that needs a quorum, so a node in a minority fails it.
     CheckAccessRequest request{.inode = kRootInode};

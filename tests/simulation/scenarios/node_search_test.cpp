@@ -1,36 +1,60 @@
 // Clients that reach only some nodes of a large, healthy cluster.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/handover_fixture.h"
 
 namespace reelfs::simulation {
 namespace {
 
-using NodeSearchTest = HandoverFixture;
+class NodeSearchTest : public HandoverFixture {
+ protected:
+  static constexpr uint32_t kNodeCount = 48;
 
-// The first check is expected to fail, because a call tries only the first 20 or so of its nodes.
-TEST_F(NodeSearchTest, KnownIssueClientsFindTheOnlyReachableNode) {
-  constexpr uint32_t kNodeCount = 48;
-  start_cluster(make_disk_options(kNodeCount, 0, 60min));
-  SimulatedNetwork::Hosts unreachable_hosts;
-  for (uint32_t node = 1; node < kNodeCount; ++node) unreachable_hosts.push_back(&get_host(node));
-  std::vector<Future<Result<InodeId>>> results;
-  for (int index = 0; index < 16; ++index) {
-    const SimulatedClient worker = cluster_->start_client();
-    auto& loop = worker.process.get_main_loop();
-    client::Session& session = worker.process.adopt_object(
-        simulator_.run_task(loop, client::Session::create_session(worker.client)).value());
-    simulator_.get_network().partition_hosts({&worker.process.get_host()}, unreachable_hosts);
-    results.push_back(start_on_loop(loop, client::create_directories(session, {}, "/shot")));
+  void SetUp() override {
+    start_cluster(make_disk_options(kNodeCount, 0, 60min));
+    for (int index = 0; index < 16; ++index) {
+      const SimulatedClient worker = cluster_->start_client();
+      auto& loop = worker.process.get_main_loop();
+      client::Session& session = worker.process.adopt_object(
+          simulator_.run_task(loop, client::Session::create_session(worker.client)).value());
+      workers_.emplace_back(worker, &session);
+    }
   }
-  const auto are_all_calls_finished = [&] {
-    return std::ranges::all_of(results, [](const auto& result) { return result.is_ready(); });
-  };
-  simulator_.run_for(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_all_calls_finished()), "are_all_calls_finished");
-  EXPECT_TRUE(std::ranges::any_of(results, [](const auto& result) { return result.is_ready(); }));
-  simulator_.get_network().heal_partitions();
-  EXPECT_TRUE(simulator_.run_until(are_all_calls_finished, 30s));
+
+  void set_reachable_node_count(uint32_t node_count) {
+    simulator_.get_network().heal_partitions();
+    SimulatedNetwork::Hosts unreachable_hosts;
+    for (uint32_t node = node_count; node < kNodeCount; ++node)
+      unreachable_hosts.push_back(&get_host(node));
+    for (const auto& [worker, session] : workers_)
+      simulator_.get_network().partition_hosts({&worker.process.get_host()}, unreachable_hosts);
+  }
+
+  void expect_workers_create_directory(const char* path, Duration timeout) {
+    std::vector<Future<Result<InodeId>>> results;
+    results.reserve(workers_.size());
+    for (const auto& [worker, session] : workers_) {
+      results.push_back(start_on_loop(worker.process.get_main_loop(),
+                                      client::create_directories(*session, {}, path)));
+    }
+    const auto are_all_calls_finished = [&] {
+      return std::ranges::all_of(results, [](const auto& result) { return result.is_ready(); });
+    };
+    ASSERT_TRUE(simulator_.run_until(are_all_calls_finished, timeout)) << path;
+    for (const auto& result : results) EXPECT_TRUE(is_ok(result.take_ready_value())) << path;
+  }
+
+ private:
+  std::vector<std::pair<SimulatedClient, client::Session*>> workers_;
+};
+
+TEST_F(NodeSearchTest, ClientsFindTheOnlyReachableNode) {
+  set_reachable_node_count(1);
+  ASSERT_NO_FATAL_FAILURE(expect_workers_create_directory("/first", 60s));
+  // The clients keep that node, and their sessions.
+  simulator_.run_for(130s);
+  ASSERT_NO_FATAL_FAILURE(expect_workers_create_directory("/second", 2s));
+  set_reachable_node_count(kNodeCount);
+  get_host(0).cut_power();
+  expect_workers_create_directory("/third", 10s);
 }
 
 }  // namespace
