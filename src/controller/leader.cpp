@@ -8,6 +8,7 @@
 #include "controller/health/disk_states.h"
 #include "controller/link_backfill.h"
 #include "controller/placement/planner.h"
+#include "controller/placement/voter_count.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
@@ -70,6 +71,7 @@ Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest reques
                                                          (get_writable_bytes(status) == 0);
   record.status = std::move(status);
   record.report_time = get_loop().get_time();
+  record.is_report_awaited = false;
   record_disk_failures(*record.status, record.report_time, record.disk_failure_times);
   silence_detector_.record_report(node, record.report_time);
   const bool has_disk_changed =
@@ -146,6 +148,9 @@ Task<Status> Leader::change_map_and_rows(std::function<Status(ClusterMap&)> chan
 }
 
 void Leader::publish_map(ClusterMap map) {
+  if (!recent_maps_.empty() && choose_voter_count(map) < choose_voter_count(get_map())) {
+    for (NodeRecord& node : nodes_) node.is_report_awaited = true;
+  }
   nodes_.resize(std::max(nodes_.size(), map.nodes.size()), {.report_time = get_loop().get_time()});
   recent_maps_.push_back(std::make_shared<const ClusterMap>(std::move(map)));
   if (recent_maps_.size() > kRecentMapCount) recent_maps_.pop_front();
@@ -175,6 +180,9 @@ Task<> Leader::run_planning() {
   tasks_.spawn_task(revoke_outdated_nodes());
   tasks_.spawn_task(watch_for_recovered_map());
   tasks_.spawn_task(run_schedules());
+  const auto may_have_failed = [this](const NodeRecord& node) {
+    return node.is_report_awaited && has_recent_report(node);
+  };
   for (uint64_t round = 0;; ++round) {
     co_await sleep_for(options_.report_interval);
     if (!has_awaited_node_reports()) continue;
@@ -182,6 +190,7 @@ Task<> Leader::run_planning() {
     co_await adopt_newer_map();
     if (is_superseded_) co_return;
     const Status status = co_await change_map([&](ClusterMap& map) {
+      if (std::ranges::any_of(nodes_, may_have_failed)) return Status();
       Observation observation = observe_cluster();
       observation.is_group_planning_due = group_schedule_.is_planning_due(map, observation);
       plan_map_changes(map, observation, options_, round);

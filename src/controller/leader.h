@@ -64,6 +64,9 @@ class Leader {
     uint64_t silent_nodes_version = 0;
     // See record_disk_failures.
     std::map<DiskId, DiskFailure> disk_failure_times;
+    // True if the voter count has decreased since `report_time`. Planning waits for the next report
+    // or the expiry of this one, because a shard would otherwise keep a voter that has just failed.
+    bool is_report_awaited = false;
   };
 
   [[nodiscard]] const ClusterMap& get_map() const { return *recent_maps_.back(); }

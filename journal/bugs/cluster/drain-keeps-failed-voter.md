@@ -1,4 +1,4 @@
-# A drain keeps a voter that has just failed, and drops a working one (open)
+# A drain keeps a voter that has just failed, and drops a working one
 
 - **Found by:** seed 9509106 of the simulation at 110e0ef. It has not been shown on real processes.
 - **Symptom:** two shards and the controller had no leader 127 s after the last fault, although all five nodes answered. `status` said that they waited for node 3.
@@ -9,7 +9,12 @@
 - **The injector** also exceeds its own budget here: `is_survivable` allows a lost disk beside a reboot for five voters, and `drain_while_repairing` then reduces them to three.
   It is unchanged, so other seeds can fail in this way.
 - **Remedy:** `reelfs recover --lost-node N --accept-data-loss`.
-- **No fix.** Two were rejected without a trial. Both only shorten the exposure, because the same failures just after the transition cause the same wait.
+- **Two fixes** were rejected without a trial. Both only shorten the exposure, because the same failures just after the transition cause the same wait.
   - The leader could postpone the transition until every remaining voter is healthy. But `move_sets_off_full_nodes` replaces no voter of a changing shard, so a full voter that acknowledges nothing would block both changes for ever.
   - The controller could use the leader's view of its followers. That is up to 1 s old, and the drain came 5 ms after the failure.
-- **Test:** `ShrinkingShardTest.KnownIssueSurvivesRebootAndDiskLossDuringDrain`. `SurvivesRebootAndDiskLossWithoutDrain` is its control.
+- **Fix:** after a map that lowers the voter count, the controller plans nothing until every node has reported again or its last report has expired. A node that failed before the drain is
+  then silent, and is dropped first. A new leader of the controller needs no state for this, because it has only newer reports.
+  Waiting for reports of that map version was rejected: a node that reports but cannot apply the map would stop all planning.
+- **Cost:** planning pauses for up to 4 s, once per decrease.
+- **Unchanged:** a node that fails after its next report counts as a failure of a cluster with three voters.
+- **Test:** `ShrinkingShardTest.SurvivesRebootAndDiskLossDuringDrain` failed before the fix. `SurvivesRebootAndDiskLossWithoutDrain` is its control.

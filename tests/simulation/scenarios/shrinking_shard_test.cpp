@@ -1,6 +1,4 @@
 // A drain of one of five nodes, which leaves each shard three voters.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/handover_fixture.h"
 
 namespace reelfs::simulation {
@@ -26,17 +24,14 @@ TEST_F(ShrinkingShardTest, SurvivesRebootAndDiskLossWithoutDrain) {
   expect_recovery();
 }
 
-// The shards drop a working voter, and keep the one whose failure the controller has not yet seen.
-TEST_F(ShrinkingShardTest, KnownIssueSurvivesRebootAndDiskLossDuringDrain) {
+// The drain starts before the controller has seen the failure.
+TEST_F(ShrinkingShardTest, SurvivesRebootAndDiskLossDuringDrain) {
   start_and_cut_power_of_one_node();
   admin::ClusterConnection& connection = cluster_->get_admin_connection();
   ASSERT_TRUE(is_ok(
       simulator_.run_task(admin::set_node_state(connection, NodeId(0), NodeState::kDraining))));
   replace_disk_and_restart_nodes();
-  const Status health = cluster_->wait_until_healthy();
-  const std::string message = health ? "" : health.error().message;
-  const bool lacks_leader = message.find("no leader, waiting for node 3") != std::string::npos;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lacks_leader), "lacks_leader");
+  expect_recovery();
 }
 
 }  // namespace
