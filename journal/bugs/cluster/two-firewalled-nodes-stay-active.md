@@ -1,4 +1,4 @@
-# Two firewalled nodes of five are never declared dead (open)
+# Two firewalled nodes of five are never declared dead
 
 **Found by** the independent test of the fix for one firewalled node.
 
@@ -6,6 +6,9 @@
 
 **Cause.** `UnreachableNodeDetector` marks no node while more than a third are unreachable, because too few may remain for their copies. The new shards keep both as voters.
 
-**Fix.** None was tried. Stopping the firewalled nodes avoids it.
+**Fix.** With five reporting nodes the limit is two. They tolerate two failures, and the other three can hold every copy.
+A limit of any minority was rejected without a trial: five of twelve nodes may hold five fragments of a stripe, which is readable only while their old connections are used.
 
-**Test.** `tests/known_bugs/recovery/two_firewalled_nodes_stay_active.py` is an expected failure.
+**Remaining.** Larger shares, and [nodes with old connections](firewalled-node-keeps-its-copies.md). The latter need probes on new connections, also from the relays, which `RelayRequest` cannot ask for.
+
+**Tests.** `FirewalledNodeTest.TwoOfFiveAreDead` failed before the fix. `tests/known_bugs/recovery/two_firewalled_nodes_stay_active.py` runs real processes.

@@ -14,8 +14,12 @@ namespace {
 // Longer than a channel's silence timeout, so that a dead connection gives kUnavailable.
 constexpr Duration kReachabilityProbeTimeout = 5s;
 constexpr size_t kRelaysPerProbe = 5;
-// If more than this fraction of the nodes is unreachable, too few may remain for their copies.
-constexpr size_t kUnreachableNodeDivisor = 3;
+
+// If more than a third of the nodes are unreachable, too few may remain for their copies. Five
+// nodes are the exception: they tolerate two failures, and the other three can hold every copy.
+size_t get_unreachable_node_limit(size_t node_count) {
+  return node_count == 5 ? 2 : node_count / 3;
+}
 
 }  // namespace
 
@@ -44,7 +48,7 @@ Task<> UnreachableNodeDetector::probe_nodes(std::vector<NodeInfo> reporting_node
       probes.push_back(probe_node(node, reporting_nodes));
   }
   co_await wait_for_all_with_limit(std::move(probes), kNodeCallConcurrency);
-  if (first_failure_times_.size() > reporting_nodes.size() / kUnreachableNodeDivisor) co_return;
+  if (first_failure_times_.size() > get_unreachable_node_limit(reporting_nodes.size())) co_return;
   for (const auto& [node, failure_time] : first_failure_times_) {
     if (start_time - failure_time < dead_node_timeout_ || !unreachable_nodes_.insert(node).second)
       continue;

@@ -139,6 +139,22 @@ TEST_F(FirewalledNodeTest, IsDeadUntilItAcceptsConnections) {
   expect_recovery();
 }
 
+TEST_F(FirewalledNodeTest, TwoOfFiveAreDead) {
+  start_with_files(make_disk_options(3, 0, 10s));
+  for (const uint32_t node : {3, 4}) {
+    ASSERT_TRUE(is_ok(cluster_->add_node()));
+    simulator_.get_network().block_new_connections(get_host(node));
+  }
+  simulator_.run_for(45s);
+  ASSERT_EQ(get_coverage("controller.node_dead"), 2);
+  get_host(0).kill_process();
+  for (int index = 0; index < 10; ++index)
+    ASSERT_TRUE(is_ok(run_client(publish_file(fmt::format("/d{}/f", index), kChunkedFileSize))));
+  cluster_->start_node(NodeId(0));
+  simulator_.get_network().heal_partitions();
+  expect_recovery();
+}
+
 TEST_F(FirewalledNodeTest, CanBeRemoved) {
   ASSERT_NO_FATAL_FAILURE(add_firewalled_node());
   const auto set_state = [&](NodeState state) {
