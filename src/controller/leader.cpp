@@ -436,9 +436,10 @@ void Leader::summarize_usage() {
     statuses.push_back(is_counted ? &*status : nullptr);
     if (is_counted && get_writable_bytes(*status) == 0) full_nodes.push_back(node.id);
   }
-  write_limit_ = compute_write_limit(get_map(), observation.list_statuses());
   const TargetTable targets(get_map(), statuses);
   returning_space_.record_targets(get_map(), targets, get_loop().get_time());
+  write_limit_ = compute_write_limit(get_map(), returning_space_.add_absent_disks(targets),
+                                     observation.list_statuses());
   const ClusterCapacity capacity = compute_capacity(get_map(), targets);
   if (capacity.total_bytes == 0) return;
   FileSystemUsage usage{capacity.total_bytes, capacity.available_bytes};

@@ -62,8 +62,11 @@ Task<Status> SpaceAdmission::wait_for_admission(SpaceUse largest_use) {
       co_return make_rate_error(limit);
     next_uncredited_release_time_ = get_loop().get_time() + kUncreditedReleaseInterval;
   }
-  if ((largest_use == SpaceUse::kNewData || limit.is_margin_exhausted) && has_shortage())
-    co_await confirm_shortage();
+  const bool may_need_margin =
+      largest_use == SpaceUse::kGrowth || !snapshot_state_.snapshots.empty();
+  const bool may_be_refused =
+      largest_use == SpaceUse::kNewData || (limit.is_margin_exhausted && may_need_margin);
+  if (may_be_refused && has_shortage()) co_await confirm_shortage();
   co_return Status();
 }
 

@@ -26,11 +26,13 @@ std::optional<SpaceUse> get_largest_space_use(const Request& request) {
   if constexpr (kIsRequestAmong<Request, CreateRequest, LinkRequest, file::CommitWriteRequest,
                                 AllocateRequest, SetExtendedAttributeRequest>) {
     return SpaceUse::kNewData;
-  } else if constexpr (kIsRequestAmong<Request, RenameRequest, ReplaceExpectedDirectoryRequest,
-                                       PrepareRenameSourceRequest, SetAttributesRequest>) {
-    return SpaceUse::kGrowth;
+  } else if constexpr (kIsRequestAmong<Request, RenameRequest, ReplaceExpectedDirectoryRequest>) {
+    return request.entry.name.size() > request.source.name.size() ? SpaceUse::kGrowth
+                                                                  : SpaceUse::kRewrite;
+  } else if constexpr (kIsRequestAmong<Request, PrepareRenameSourceRequest, SetAttributesRequest>) {
+    return SpaceUse::kRewrite;
   } else if constexpr (std::is_same_v<Request, SetLockRequest>) {
-    if (request.lock.type != LockType::kUnlock) return SpaceUse::kGrowth;
+    if (request.lock.type != LockType::kUnlock) return SpaceUse::kRewrite;
   } else if constexpr (kIsRequestAmong<Request, RemoveRequest, RemoveExpectedDirectoryRequest,
                                        PrepareRequest>) {
     // The coordinator has admitted a prepare, which may belong to a removal.

@@ -22,7 +22,8 @@ constexpr Duration kRemovedNodeLifetime = 2min;
 // The log measures the disk this often.
 constexpr Duration kWriteLimitInterval = 250ms;
 // For a full cluster before feature version 4, in which no node reports its limit.
-constexpr WriteLimit kUnreportedWriteLimit{.shard_bytes_per_second = uint64_t{64} << 10};
+constexpr WriteLimit kUnreportedWriteLimit{.shard_bytes_per_second = uint64_t{64} << 10,
+                                           .active_shard_bytes_per_second = uint64_t{64} << 10};
 
 Task<Result<FeatureVersion>> get_supported_version() { co_return kNewestFeatureVersion; }
 

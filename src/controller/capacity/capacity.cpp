@@ -277,9 +277,9 @@ ClusterCapacity compute_capacity(const ClusterMap& map, const TargetTable& targe
   return capacity;
 }
 
-WriteLimit compute_write_limit(const ClusterMap& map, std::span<const NodeStatus* const> statuses) {
-  const bool can_move_replicas =
-      has_space_for_copies(map, {map, statuses}, StorageClass::kFlashReplicated);
+WriteLimit compute_write_limit(const ClusterMap& map, const TargetTable& targets,
+                               std::span<const NodeStatus* const> statuses) {
+  const bool can_move_replicas = has_space_for_copies(map, targets, StorageClass::kFlashReplicated);
   WriteLimit limit;
   for (const NodeStatus* status : statuses) {
     if (status == nullptr || status->replicas.empty()) continue;

@@ -32,8 +32,8 @@ inline constexpr uint64_t kNearlyFullDivisor = 20;
 [[nodiscard]] ClusterCapacity compute_capacity(const ClusterMap& map, const TargetTable& targets);
 
 // Returns the strictest limit in `statuses`, which has nullptr for a silent node. A full node sets
-// only a fixed rate while the others have the space to take over its replicas.
-[[nodiscard]] WriteLimit compute_write_limit(const ClusterMap& map,
+// only a fixed rate while `targets` has the space to take over its replicas.
+[[nodiscard]] WriteLimit compute_write_limit(const ClusterMap& map, const TargetTable& targets,
                                              std::span<const NodeStatus* const> statuses);
 
 // True if moves that turn `current` into `forecast` leave a tenth of the capacity available, or

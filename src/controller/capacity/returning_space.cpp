@@ -40,7 +40,22 @@ uint64_t ReturningSpace::get_pending_bytes(StorageTarget target, TimePoint now) 
   return has_progress ? record->second.pending_bytes : 0;
 }
 
-TargetTable ReturningSpace::add_to_targets(const ClusterMap& map, TargetTable targets,
+TargetTable ReturningSpace::add_absent_disks(TargetTable targets) const {
+  // Nothing shows that a disk is full if it has been absent since this controller was elected.
+  uint64_t assumed_bytes = kMinimumWritableBytes;
+  for (const TargetStatus& status : targets.list_targets())
+    assumed_bytes = std::max(assumed_bytes, status.writable_bytes);
+  for (const TargetStatus& status : targets.list_targets()) {
+    if (status.is_alive || status.state != NodeState::kActive) continue;
+    const auto record = records_.find(status.target);
+    const uint64_t writable_bytes =
+        record == records_.end() ? assumed_bytes : record->second.writable_bytes;
+    if (writable_bytes > 0) targets.assume_writable_bytes(status.target, writable_bytes);
+  }
+  return targets;
+}
+
+TargetTable ReturningSpace::add_to_targets(const ClusterMap& map, const TargetTable& targets,
                                            TimePoint now) const {
   const std::vector<uint32_t> racks = number_failure_domains(map.nodes, DomainLevel::kOuter);
   // A full disk can move members to a disk of its rack and kind on which space returns.
@@ -48,24 +63,20 @@ TargetTable ReturningSpace::add_to_targets(const ClusterMap& map, TargetTable ta
     return std::pair(racks[status.target.node.value], status.stores_bulk_data);
   };
   std::map<std::pair<uint32_t, bool>, uint64_t> shared_bytes;
-  // Nothing shows that a disk is full if it has been absent since this controller was elected.
-  uint64_t assumed_bytes = kMinimumWritableBytes;
   for (const TargetStatus& status : targets.list_targets()) {
-    assumed_bytes = std::max(assumed_bytes, status.writable_bytes);
     if (status.state != NodeState::kActive) continue;
     uint64_t& pool_bytes = shared_bytes[get_pool(status)];
     pool_bytes = std::max(pool_bytes, get_pending_bytes(status.target, now) / 2);
   }
+  TargetTable forecast = add_absent_disks(targets);
   for (const TargetStatus& status : targets.list_targets()) {
     if (status.state != NodeState::kActive) continue;
-    const auto record = records_.find(status.target);
-    uint64_t writable_bytes = record == records_.end() ? assumed_bytes
-                                                       : record->second.writable_bytes +
-                                                             get_pending_bytes(status.target, now);
+    uint64_t writable_bytes =
+        forecast.get_status(status.target).writable_bytes + get_pending_bytes(status.target, now);
     if (writable_bytes == 0 && status.is_alive) writable_bytes = shared_bytes[get_pool(status)];
-    if (writable_bytes > 0) targets.assume_writable_bytes(status.target, writable_bytes);
+    if (writable_bytes > 0) forecast.assume_writable_bytes(status.target, writable_bytes);
   }
-  return targets;
+  return forecast;
 }
 
 }  // namespace reelfs::controller

@@ -11,8 +11,10 @@ namespace reelfs::controller {
 class ReturningSpace {
  public:
   void record_targets(const ClusterMap& map, const TargetTable& targets, TimePoint now);
-  // Returns `targets`, as last recorded, with that space as writable.
-  [[nodiscard]] TargetTable add_to_targets(const ClusterMap& map, TargetTable targets,
+  // Returns `targets`, as last recorded, with the space of absent disks as writable.
+  [[nodiscard]] TargetTable add_absent_disks(TargetTable targets) const;
+  // The same with the garbage too.
+  [[nodiscard]] TargetTable add_to_targets(const ClusterMap& map, const TargetTable& targets,
                                            TimePoint now) const;
 
  private:

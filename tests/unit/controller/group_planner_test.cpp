@@ -304,7 +304,6 @@ TEST_F(GroupPlannerTest, FullDiskKeepsItsMembersWhileCompactionCanFreeItsSpace) 
   EXPECT_EQ(count_encoded_memberships().at(kFirstDisk), member_count);
 }
 
-// The last check is expected to fail, because the source's space returns only with compaction.
 TEST_F(GroupPlannerTest, MoveOffAFullDiskLeavesSpaceForWrites) {
   create_cluster(12, 3, 2);
   fill_groups(kDiskBytes / 200);

@@ -436,6 +436,84 @@ TEST_F(FullDiskTest, TwoSilentNodesBesideAFullOneCauseNoError) {
   EXPECT_TRUE(is_ok(run_client(publish_file("/frame", 1))));
 }
 
+TEST_F(FullDiskTest, FullDiskDoesNotStopWritesWhileTheOtherNodeOfItsRackIsDown) {
+  simulation::ClusterOptions options = make_options(5);
+  options.rack_count = 3;
+  start_cluster(options);
+  cluster_->get_host(NodeId(3)).kill_process();
+  simulator_.run_for(10s);
+  start_load();
+  fill_disks_for({0}, 30s);
+  get_disk(0).set_capacity(kLargeCapacity);
+  cluster_->start_node(NodeId(3));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  expect_intact_files();
+  EXPECT_LT(longest_stall_, 3s);
+}
+
+// With a silent node, that confirmation takes over a second.
+TEST_F(FullDiskTest, ChangesThatCannotBeRefusedAwaitNoConfirmationOfTheShortage) {
+  start_cluster(make_options(3));
+  const InodeId inode = run_client(publish_file("/frame", 1)).value();
+  leave_little_space({0, 1, 2});
+  for (const uint32_t node : {0, 1, 2})
+    get_disk(node).set_capacity(get_disk(node).get_used_bytes() / 49 * 50);
+  simulator_.run_for(5s);
+  cluster_->get_host(NodeId(2)).kill_process();
+  simulator_.run_for(35s);
+  const Duration start_time = simulator_.get_time();
+  const EntryName entry{kRootInode, "old"};
+  EXPECT_TRUE(is_ok(run_client(session_->set_attributes({.inode = inode, .mode = 0600}))));
+  EXPECT_TRUE(is_ok(run_client(session_->rename_entry({}, {kRootInode, "frame"}, entry))));
+  EXPECT_TRUE(is_ok(run_client(session_->remove_entry({}, entry))));
+  EXPECT_LT(simulator_.get_time() - start_time, 1s);
+}
+
+TEST_F(FullDiskTest, UnfinishedUpgradeLimitsTheRateOfAFullCluster) {
+  constexpr size_t kInlineBytes = 64 << 10;
+  simulation::ClusterOptions options = make_options(4);
+  options.specification.feature_version = kFeatureVersion3;
+  options.node.controller.dead_node_timeout = 10s;
+  options.node.metadata.files.inline_limit = kInlineBytes;
+  start_cluster(options);
+  cluster_->get_host(NodeId(3)).kill_process();
+  const InodeId inode = run_client(publish_file("/frame", kInlineBytes)).value();
+  simulator_.run_for(30s);
+  for (const uint32_t node : {0, 1, 2}) {
+    SimulatedDisk& disk = get_disk(node);
+    ASSERT_TRUE(disk.open_file("filler", OpenMode::kCreateIfMissing).value()->set_size(80 << 20));
+    disk.set_capacity(disk.get_used_bytes() + (11 << 20));
+  }
+  simulator_.run_for(5s);
+  ASSERT_EQ(collect_status().map->feature_version, kFeatureVersion3);
+  const Duration start_time = simulator_.get_time();
+  for (uint64_t offset = 1; offset <= 30; ++offset) {
+    ASSERT_TRUE(is_ok(run_client(session_->call(AllocateRequest{.inode = inode,
+                                                                .offset = offset,
+                                                                .length = 1,
+                                                                .keeps_size = true,
+                                                                .zeroes_range = true}))));
+  }
+  EXPECT_GT(simulator_.get_time() - start_time, 25s);
+}
+
+// The check is expected to fail, because the write limit does not apply to transfers.
+TEST_F(FullDiskTest, KnownIssueShardTransferThatDoesNotFitLeavesTheReserve) {
+  simulation::ClusterOptions options = make_options(3);
+  options.node.metadata.files.inline_limit = 64 << 10;
+  start_cluster(options);
+  cluster_->get_host(NodeId(2)).kill_process();
+  for (int index = 0; index < 320; ++index)
+    ASSERT_TRUE(is_ok(run_client(publish_file(fmt::format("/frame-{}", index), 60 << 10))));
+  SimulatedDisk& disk = get_disk(2);
+  ASSERT_TRUE(disk.open_file("filler", OpenMode::kCreateIfMissing).value()->set_size(80 << 20));
+  disk.set_capacity(disk.get_used_bytes() + (14 << 20));
+  cluster_->start_node(NodeId(2));
+  simulator_.run_for(15s);
+  const auto release_count = simulator_.get_hooks().get_coverage_count("raft.log.reserve_released");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(release_count, 0), "release_count");
+}
+
 TEST_F(FullDiskTest, SilentNodeThatWasFullDoesNotDelayTheError) {
   start_cluster(make_options(5));
   const uint32_t leader = collect_status().shards.back().leader.value().value;
