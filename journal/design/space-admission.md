@@ -57,6 +57,8 @@ The simulated store needed a whole second copy to compact, so it now models a co
 - While other nodes can take its replicas, a full voter limits the cluster only to 1/128 of its disk per second.
 - During an upgrade no node reports a limit. A full cluster then allows each shard 64 KiB per second.
 
+Later changes are in the [review](../reviews/space-admission.md).
+
 ## Tests
 
 `SmallMetadataDiskTest` and its random workloads check that no simulated disk reaches 0 bytes, that no call hangs, and that deletions end the errors. All eight cases failed before their fixes.

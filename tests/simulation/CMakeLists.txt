@@ -1,7 +1,7 @@
 add_library(reelfs_simulation STATIC
   fault_injector.cpp faults.cpp random_options.cpp scenario.cpp seed_runner.cpp
   data_disk_faults.cpp garbage_check.cpp simulated_cluster.cpp snapshot_check.cpp
-  snapshot_history.cpp topology_faults.cpp)
+  small_disk_check.cpp snapshot_history.cpp topology_faults.cpp)
 target_include_directories(reelfs_simulation PUBLIC ${CMAKE_SOURCE_DIR}/tests)
 target_link_libraries(reelfs_simulation PUBLIC reelfs_admin reelfs_checker reelfs_server)
 

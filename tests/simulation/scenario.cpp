@@ -12,6 +12,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/garbage_check.h"
 #include "simulation/random_options.h"
+#include "simulation/small_disk_check.h"
 #include "simulation/snapshot_check.h"
 #include "support/add_export.h"
 
@@ -40,6 +41,8 @@ constexpr const char* kExportPath = "/export";
 constexpr uint64_t kSnapshotSeedPeriod = 3;
 // With a seed that is a multiple of this, the calls of a fault cycle return before the next cycle.
 constexpr uint64_t kSeparateCycleSeedPeriod = 5;
+// With a seed that is a multiple of this, a client fills small metadata disks.
+constexpr uint64_t kSmallDiskSeedPeriod = 11;
 
 Task<Status> read_final_state(checker::Workload& workload, Worker& worker) {
   co_await workload.read_final_state(worker);
@@ -254,6 +257,12 @@ class Scenario {
       RETURN_IF_ERROR(injector.run_lasting_fault(kLastingFaultDuration));
     if (random_.generate_bool(0.15)) RETURN_IF_ERROR(probe_isolated_minority(injector));
     if (random_.generate_bool(0.3)) RETURN_IF_ERROR(survive_double_failure(injector));
+    // With a snapshot, a rename may get ENOSPC, which the checker refuses. SmallMetadataDiskTest
+    // covers snapshots.
+    if (options_.seed % kSmallDiskSeedPeriod == 0 && snapshot_check_ == nullptr) {
+      RETURN_IF_ERROR(injector.wait_until_healthy());
+      RETURN_IF_ERROR(check_small_disks(cluster_, recorder_));
+    }
     if (has_absent_client_) RETURN_IF_ERROR(make_client_absent(injector));
     return {};
   }
