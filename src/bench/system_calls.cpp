@@ -76,6 +76,12 @@ Result<FileInfo> stat_path(const std::string& path) {
   return convert_file_status(status);
 }
 
+Result<int64_t> read_modification_time(const std::string& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return make_system_error("stat", path);
+  return (status.st_mtim.tv_sec * std::nano::den) + status.st_mtim.tv_nsec;
+}
+
 Result<InodeId> create_path(const std::string& path, FileType type,
                             const std::string& symlink_target) {
   if (type == FileType::kRegular) {

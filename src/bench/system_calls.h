@@ -32,6 +32,8 @@ Status close_descriptor(FileDescriptor file, const std::string& path);
 
 // Does not follow a symbolic link.
 Result<FileInfo> stat_path(const std::string& path);
+// In nanoseconds since 1970.
+Result<int64_t> read_modification_time(const std::string& path);
 // Fails if `path` exists.
 Result<InodeId> create_path(const std::string& path, FileType type,
                             const std::string& symlink_target);

@@ -153,18 +153,23 @@ Result<PackageVersion> StudioTree::write_version(const std::string& mount_point,
 Status StudioTree::release_package(const std::string& mount_point, size_t package) {
   Package& state = packages_[package];
   const uint64_t version = state.versions.size();
+  const std::string directory = mount_point + get_package_path(package) + '/';
+  ASSIGN_OR_RETURN(const int64_t previous_time, read_modification_time(directory));
   ASSIGN_OR_RETURN(PackageVersion files, write_version(mount_point, package, version));
   {
     const std::scoped_lock lock(state.mutex);
     state.versions.push_back(std::make_unique<const PackageVersion>(std::move(files)));
   }
-  const std::string directory = mount_point + get_package_path(package) + '/';
   const std::string link = directory + "current";
   RETURN_IF_ERROR(create_path(link + ".new", FileType::kSymlink, fmt::format("1.{}", version)));
   state.releases.started = version;
   RETURN_IF_ERROR(create_path(directory + get_marker_name(version), FileType::kRegular, {}));
   RETURN_IF_ERROR(rename_path(link + ".new", link));
   state.releases.acknowledged = version;
+  // A file system with coarse times can keep the previous one. The marker's time cannot be cached.
+  ASSIGN_OR_RETURN(const int64_t new_time,
+                   read_modification_time(directory + get_marker_name(version)));
+  if (new_time > previous_time) state.outdated_time = previous_time;
   return {};
 }
 

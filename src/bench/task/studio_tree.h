@@ -62,6 +62,11 @@ class StudioTree {
   [[nodiscard]] const ChangeCounter& get_releases(size_t package) const {
     return packages_[package].releases;
   }
+  // Returns the latest modification time of the package's directory that an acknowledged release
+  // has advanced, or 0.
+  [[nodiscard]] int64_t get_outdated_time(size_t package) const {
+    return packages_[package].outdated_time;
+  }
   [[nodiscard]] const ChangeCounter& get_moves(size_t shot) const { return shots_[shot].moves; }
   [[nodiscard]] InodeId get_output_inode(size_t shot) const { return shots_[shot].output_inode; }
   [[nodiscard]] const StudioFile& get_texture(size_t texture) const { return textures_[texture]; }
@@ -70,6 +75,7 @@ class StudioTree {
  private:
   struct Package {
     ChangeCounter releases;
+    std::atomic<int64_t> outdated_time = 0;
     mutable std::mutex mutex;
     std::vector<std::unique_ptr<const PackageVersion>> versions;
   };

@@ -56,6 +56,19 @@ Status TaskCalls::check_release_markers(size_t package) {
   return {};
 }
 
+Status TaskCalls::check_release_time(size_t package) {
+  const std::string directory = mount_point_ + tree_.get_package_path(package);
+  const int64_t outdated_time = tree_.get_outdated_time(package);
+  ASSIGN_OR_RETURN(const int64_t time,
+                   time_call(1, [&] { return read_modification_time(directory); }));
+  if (time <= outdated_time) {
+    record_stale_answer(
+        fmt::format("{} had modification time {} ns after a release, expected more than {}",
+                    directory, time, outdated_time));
+  }
+  return {};
+}
+
 Status TaskCalls::call_in_shot(size_t shot,
                                absl::FunctionRef<Status(const std::string&)> function) {
   const ChangeCounter& moves = tree_.get_moves(shot);

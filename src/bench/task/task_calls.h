@@ -60,6 +60,9 @@ class TaskCalls {
   // Requires the latest release's marker in a listing and a lookup. Also looks the next one up, so
   // that a later task detects a cached miss.
   Status check_release_markers(size_t package);
+  // Requires that the latest release shows in the modification time of the package's directory. The
+  // package manager rez validates its cached versions with that time.
+  Status check_release_time(size_t package);
 
   // Calls `function` with the shot's output directory, and again while a move explains its ENOENT.
   Status call_in_shot(size_t shot, absl::FunctionRef<Status(const std::string&)> function);

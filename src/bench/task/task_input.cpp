@@ -100,8 +100,10 @@ Status list_search_paths(TaskCalls& calls, const std::string& relative_path) {
 }
 
 Status resolve_versions(TaskCalls& calls) {
-  for (size_t package = 0; package < kPackageCount; ++package)
+  for (size_t package = 0; package < kPackageCount; ++package) {
+    RETURN_IF_ERROR(calls.check_release_time(package));
     RETURN_IF_ERROR(calls.check_release_markers(package));
+  }
   return {};
 }
 

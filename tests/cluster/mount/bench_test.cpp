@@ -56,6 +56,15 @@ TEST_F(MountBenchTest, StaleTaskOnALocalDirectoryFailsTheRunUnlessAllowed) {
   EXPECT_TRUE(run_script(make_script("--allow-stale"), "[0,true,false]"));
 }
 
+TEST_F(MountBenchTest, OutdatedTimeOfAPackageDirectoryMakesATaskStale) {
+  EXPECT_TRUE(expect_failure(R"(mkdir local
+    reelfs bench task --mounts local --sessions 1 --duration 5 --idle-time 0.1 &
+    until [[ $(find local -name shot0) ]]; do sleep 0.05; done
+    touch --date @1 local/*/software/packages/linux/package23
+    wait $!)",
+                             1, "package23 had modification time 1000000000 ns after a release"));
+}
+
 TEST_F(MountBenchTest, OrdinaryUsersOfTheFarmDeleteTheirFiles) {
   ASSERT_TRUE(start_cluster(3));
   ASSERT_TRUE(mount_through_node(0, "a"));
