@@ -20,7 +20,8 @@ void configure_logging() {
 
 // CLI11 reports a missing argument before an unknown one, which is the more likely cause.
 std::string format_usage_error(const CLI::App* app, const CLI::Error& error) {
-  const std::vector<std::string> unknown_arguments = app->remaining(true);
+  std::vector<std::string> unknown_arguments = app->remaining(true);
+  std::erase(unknown_arguments, "--");
   const std::string cause = unknown_arguments.empty()
                                 ? error.what()
                                 : fmt::format("unknown argument {}", unknown_arguments.front());

@@ -13,6 +13,7 @@ TEST_F(CommandLineTest, UsageErrorsNameTheOption) {
   EXPECT_TRUE(expect_failure("reelfs status --konfig a", 2, "unknown argument --konfig"));
   EXPECT_TRUE(expect_failure("reelfs cluster start --directory d --nodes many", 2, "--nodes"));
   EXPECT_TRUE(expect_failure("reelfs mount --config a --server b c", 2, "--server: address \"b\""));
+  EXPECT_TRUE(expect_failure("reelfs mount --config a --busy-poll x -- c", 2, "x is not a number"));
 }
 
 TEST_F(CommandLineTest, OptionValuesAreNotMisread) {
