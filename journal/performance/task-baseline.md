@@ -40,7 +40,7 @@ Times are in ms, one for each round. A run had 7 to 79 tasks, except on ext4, so
 - 0862b8d takes 2.0 times as long as MooseFS, 2.4 times beside releases and moves, and 4 times with 16 tasks on a mount. Its launch is 95% of the task.
 - Releases and moves cost it 22%, and double its servers' CPU time. They cost the peers nothing measurable.
 - No peer had a stale task. An earlier prototype of this workload had 3 to 9% on MooseFS and GlusterFS, and times about 30% lower. Its source was not available, so the difference is unexplained.
-  Only planted stale answers have tested the detection.
+  The workload [missed cached directory times](../reviews/upgrade-daemon-and-task.md), and has since been corrected.
 - CPU figures divide by the tasks that finished within the 15 s, so with tasks of 3 s they are up to a quarter too high.
 - **CephFS has no figure.** Its cluster started in each round, but no report came within a limit of 240 s; the step that was slow is unknown. On a busy machine,
   a trial with two workers finished and passed, with first tasks of 8.8 s.
