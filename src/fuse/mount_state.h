@@ -40,6 +40,7 @@ struct FileHandle {
   Credentials credentials;
   client::OpenOptions options;
   std::shared_ptr<SessionFile> current;
+  pid_t opening_thread_id = 0;
   // The opener of a handle that can be mapped for writing, or 0 if /proc does not show it.
   std::optional<pid_t> mapping_process_id;
 };

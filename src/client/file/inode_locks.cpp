@@ -1,6 +1,7 @@
 #include "client/file/inode_locks.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "client/file/open_inode.h"
 #include "client/session/session.h"
@@ -103,6 +104,19 @@ Task<Status> InodeLocks::release_owner(LockFamily family, LockOwnerId owner,
 
 Task<Status> InodeLocks::release_file(const OpenFile* file) {
   return release_ranges([file](const HeldRange& range) { return range.file == file; });
+}
+
+Task<> InodeLocks::record_expired_request(const OpenFile* file, FileLock lock) {
+  if (lock.type == LockType::kShared) co_return;
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  // The range stays, so that `file` keeps failing.
+  const bool is_abandoned = std::exchange(lock.type, LockType::kExclusive) == LockType::kUnlock;
+  const auto is_changed = [&](const HeldRange& range) {
+    return range.file == file && range.is_abandoned != is_abandoned &&
+           range.lock.type == lock.type && has_same_owner(range.lock, lock) &&
+           has_common_byte(range.lock, lock);
+  };
+  if (std::ranges::any_of(ranges_, is_changed)) apply_change({lock, file, is_abandoned});
 }
 
 void InodeLocks::forget_file(const OpenFile* file) {

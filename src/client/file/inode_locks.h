@@ -59,6 +59,9 @@ class InodeLocks {
   // Like release_owner, for the ranges that were last locked through `file`. Their owner keeps its
   // other ranges, because the kernel reuses the owner id of a closed file before it releases that.
   Task<Status> release_file(const OpenFile* file);
+  // Records a call that fails because the session has ended. After an unlock, list_exclusive_locks
+  // omits its bytes until the next exclusive request, whose error the caller may ignore.
+  Task<> record_expired_request(const OpenFile* file, FileLock lock);
   // Called when `file` is destroyed. Its owners keep their locks.
   void forget_file(const OpenFile* file);
 

@@ -198,6 +198,10 @@ Task<Result<std::optional<FileLock>>> OpenFile::test_lock(FileLock lock) {
   return inode_->get_locks().test_lock(lock);
 }
 
+Task<> OpenFile::record_expired_lock_request(FileLock lock) {
+  return inode_->get_locks().record_expired_request(this, lock);
+}
+
 bool OpenFile::has_locks() const { return inode_->get_locks().has_locks_of(this); }
 
 std::vector<FileLock> OpenFile::list_exclusive_locks() const {

@@ -114,6 +114,8 @@ class OpenFile {
   // Waits until the lock is acquired. Deadlocks are not detected.
   Task<Status> wait_for_lock(FileLock lock, Interruption* interruption = nullptr,
                              LockGrantHandler on_grant = {});
+  // See InodeLocks::record_expired_request.
+  Task<> record_expired_lock_request(FileLock lock);
   // F_GETLK.
   Task<Result<std::optional<FileLock>>> test_lock(FileLock lock);
   // These two cover the ranges that were last locked through this file.

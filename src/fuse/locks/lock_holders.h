@@ -7,14 +7,22 @@
 
 namespace reelfs::fuse {
 
+// The threads that have opened a locked file, and the other open files of its inode.
+struct FileOpeners {
+  pid_t locked_file_thread = 0;
+  std::set<pid_t> other_threads;
+};
+
 // The processes that rely on the locks of one open file. That is the process that requested them,
 // while it has the file open. A descriptor outlasts it after a fork, as in `flock 9`, and then they
-// are all processes that have the file open.
+// are all processes that have the inode open, except those known to have another open file.
 class LockHolders {
  public:
   // `requesting_processes` has 0 for a process outside the daemon's PID namespace.
-  LockHolders(InodeId locked_inode, std::set<pid_t> requesting_processes)
-      : locked_inode_(locked_inode), processes_(std::move(requesting_processes)) {}
+  LockHolders(InodeId locked_inode, std::set<pid_t> requesting_processes, FileOpeners openers)
+      : locked_inode_(locked_inode),
+        processes_(std::move(requesting_processes)),
+        openers_(std::move(openers)) {}
 
   // Removes the processes that have exited or closed the file, and replaces the last one. After the
   // first call, only an exit causes that.
@@ -26,8 +34,11 @@ class LockHolders {
   [[nodiscard]] bool may_map_inode(ProcessInspector& inspector, InodeId inode) const;
 
  private:
+  [[nodiscard]] std::set<pid_t> find_sharing_processes(ProcessInspector& inspector) const;
+
   InodeId locked_inode_;
   std::set<pid_t> processes_;
+  FileOpeners openers_;
   bool has_read_descriptors_ = false;
   bool has_unknown_process_ = false;
 };

@@ -20,6 +20,17 @@ std::vector<FileLock> list_lost_ranges(const std::weak_ptr<SessionFile>& file) {
   return open ? open->file->list_exclusive_locks() : std::vector<FileLock>();
 }
 
+FileOpeners list_openers(MountState& state, HandleId locked_id) {
+  const FileHandle& locked = state.files.get_handle(locked_id);
+  FileOpeners openers{.locked_file_thread = locked.opening_thread_id};
+  for (const HandleId id : state.files.list_ids()) {
+    const FileHandle& handle = state.files.get_handle(id);
+    if (handle.node == locked.node && handle.opening_thread_id != locked.opening_thread_id)
+      openers.other_threads.insert(handle.opening_thread_id);
+  }
+  return openers;
+}
+
 }  // namespace
 
 bool is_change_request(const char* request) {
@@ -69,6 +80,12 @@ Task<Status> LostLockFence::check_write_back(KernelNodeId node) {
   co_return co_await check_holders(std::move(process_ids), state_.nodes.get_node(node).inode);
 }
 
+Task<> LostLockFence::collect_fenced_stores(const SessionFile& open) {
+  if (open.session->has_ended() && has_lost_locks() &&
+      !open.session->list_exclusive_locks(open.file->get_inode()).empty())
+    co_await state_.file_synchronizer.collect_other_stores(open.file->get_inode());
+}
+
 Task<> LostLockFence::identify_holders() {
   if (has_lost_locks()) static_cast<void>(co_await check_holders({}, std::nullopt));
 }
@@ -85,10 +102,11 @@ void LostLockFence::add_locks_of_ended_sessions() {
     if (process_ids.empty()) continue;
     spdlog::warn(
         "process {} has lost its exclusive lock on inode {}; all changes by its holders and their "
-        "descendants fail with EIO until they close that file",
+        "descendants fail with EIO until they unlock or close that file",
         fmt::join(process_ids, ", "), open->file->get_inode());
-    locks_.push_back(std::make_shared<LostLock>(
-        LostLock{open, LockHolders(open->file->get_inode(), std::move(process_ids))}));
+    locks_.push_back(std::make_shared<LostLock>(LostLock{
+        open,
+        LockHolders(open->file->get_inode(), std::move(process_ids), list_openers(state_, id))}));
   }
 }
 

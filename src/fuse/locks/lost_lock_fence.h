@@ -19,7 +19,7 @@ struct SessionFile;
 
 // A lock can protect any file, and the servers accept every change of a mount's next session. So
 // the mount refuses the changes of the processes that have lost an exclusive lock in an expiry, and
-// of their descendants, until the descriptor of that lock is closed. See
+// of their descendants, until they unlock or close its descriptor. See
 // journal/design/lock-covers-other-files.md.
 class LostLockFence {
  public:
@@ -32,6 +32,10 @@ class LostLockFence {
   Task<Status> check_caller(pid_t thread_id);
   // A write-back has no caller, so this checks every process that can have mapped the node.
   Task<Status> check_write_back(KernelNodeId node);
+  // Must precede an unlock or a close of `open`, so that its fence sees the holder's stores.
+  Task<> collect_fenced_stores(const SessionFile& open);
+  // Makes the next check search for lost locks again.
+  void invalidate_search() { searched_session_ = SessionId(); }
   // Finds the holders after an expiry, before other processes open the locked files.
   Task<> identify_holders();
 

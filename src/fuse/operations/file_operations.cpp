@@ -53,6 +53,7 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   }
   // Each mmap of such a handle drops the pages.
   if (bypasses_cache && access_mode != O_WRONLY) page_cache.mark_kernel_invalidation();
+  handle.opening_thread_id = request.get_thread_id();
   if (access_mode == O_RDWR) handle.mapping_process_id = read_process_id(request.get_thread_id());
   handle.current = std::make_shared<SessionFile>(request.get_session(), std::move(file));
   const HandleId id = request.get_state().files.add_handle(std::move(handle));
@@ -216,19 +217,12 @@ Task<Status> serve_read(Request& request, KernelNodeId node, fuse_file_info file
   co_return Status();
 }
 
-// The close of a lost lock ends its fence, which must see the holder's stores first.
-Task<> collect_fenced_stores(MountState& state, const SessionFile& open) {
-  if (open.session->has_ended() && state.lost_locks.has_lost_locks() &&
-      !open.session->list_exclusive_locks(open.file->get_inode()).empty())
-    co_await state.file_synchronizer.collect_other_stores(open.file->get_inode());
-}
-
 // Sent for each close of a descriptor.
 Task<Status> serve_flush(Request& request, HandleId id, LockOwnerId owner) {
   if (id == HandleId()) co_return Status();
   const std::shared_ptr<SessionFile> open = request.get_state().files.get_handle(id).current;
   const InodeId inode = open->file->get_inode();
-  co_await collect_fenced_stores(request.get_state(), *open);
+  co_await request.get_state().lost_locks.collect_fenced_stores(*open);
   Status flush_status = co_await open->file->flush_for_descriptor_close();
   Status release_status = co_await open->session->release_owner_locks(inode, owner);
   // The process may have locked the file through a descriptor of a newer session.

@@ -68,8 +68,8 @@ Task<> drop_boundary_pages(MountState& state, KernelNodeId node, const client::O
   }
 }
 
-Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, FileLock lock,
-                            bool waits) {
+Task<Status> set_lock_and_synchronize(Request& request, KernelNodeId node, HandleId id,
+                                      FileLock lock, bool waits) {
   MountState& state = request.get_state();
   PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
   // A page that is read again during a partial unlock must have a baseline when that takes effect.
@@ -96,6 +96,19 @@ Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, Fi
   }
   co_await drop_boundary_pages(state, node, *open->file, lock);
   co_return Status();
+}
+
+Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, FileLock lock,
+                            bool waits) {
+  MountState& state = request.get_state();
+  Status status = co_await set_lock_and_synchronize(request, node, id, lock, waits);
+  const std::shared_ptr<SessionFile> open = state.files.get_handle(id).current;
+  if (!status && open->session->has_ended()) {
+    if (lock.type == LockType::kUnlock) co_await state.lost_locks.collect_fenced_stores(*open);
+    co_await open->file->record_expired_lock_request(lock);
+    state.lost_locks.invalidate_search();
+  }
+  co_return status;
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <sys/file.h>
 
+#include <atomic>
 #include <csignal>
 #include <thread>
 
@@ -248,6 +249,123 @@ TEST_F(MountLockFileTest, ExpiryFencesAHolderOutsideThePidNamespaceOfTheDaemon) 
     printf er >>c/data
     [[ $(<b/data) == older ]]
   )sh"));
+}
+
+TEST_F(MountLockFileTest, ExpiryFencesAShellWhoseDescriptorsTheDaemonMayNotInspect) {
+  EXPECT_TRUE(run_script(R"sh(
+    source functions
+    umount a
+    setpriv --bounding-set -sys_ptrace reelfs mount --config cluster/client.toml a
+    (
+      flock 9
+      touch locked
+      until [[ -e expired ]]; do sleep 0.05; done
+      ! printf bad 1<>a/data
+    ) 9>a/lock &
+    until [[ -e locked ]]; do sleep 0.05; done
+    evict_session a
+    wait_for_session a
+    printf er >>a/data
+    touch expired
+    wait $!
+    [[ $(<b/data) == older ]]
+  )sh"));
+}
+
+TEST_F(MountLockFileTest, ExpiryDoesNotFenceAShellThatHasOnlyOpenedTheLockFile) {
+  EXPECT_TRUE(run_script(R"sh(
+    source functions
+    trap 'touch finished' EXIT
+    (
+      flock 9
+      touch locked
+      until [[ -e finished ]]; do sleep 0.05; done
+      ! printf bad 1<>a/data
+    ) 9<a/lock &
+    until [[ -e locked ]]; do sleep 0.05; done
+    (
+      evict_session a
+      wait_for_session a
+      flock 9
+      printf new 1<>a/data
+    ) 9<a/lock
+    touch finished
+    wait $!
+    [[ $(<b/data) == new ]]
+  )sh"));
+}
+
+// SQLite keeps its descriptor after a transaction.
+TEST_F(MountLockFileTest, RollbackOfAnExpiredTransactionEndsTheFence) {
+  std::ofstream(get_path("holder.py")) << R"py(
+import contextlib, pathlib, sqlite3, subprocess
+connection = sqlite3.connect("a/database", isolation_level=None)
+connection.executescript("create table frames(number); begin immediate")
+subprocess.run(["bash", "-ec", "source functions; evict_session a; wait_for_session a"], check=True)
+with contextlib.suppress(sqlite3.OperationalError):
+    connection.execute("rollback")
+pathlib.Path("a/data").write_text("new")
+)py";
+  EXPECT_TRUE(run_script("python3 holder.py"));
+  EXPECT_EQ(read_under_remote_lock(), "new");
+}
+
+TEST_F(MountLockFileTest, FenceEndsWithTheUnlockOfTheLastLostByte) {
+  const FileDescriptor file = open_file("a/data", O_WRONLY);
+  const FileDescriptor lock_file = open_file("a/lock");
+  ASSERT_EQ(lock_range(lock_file, F_SETLK, F_WRLCK, 0, 2), 0);
+  ASSERT_TRUE(replace_session());
+  EXPECT_EQ(lock_range(lock_file, F_SETLK, F_UNLCK, 0, 1), EIO);
+  EXPECT_EQ(lock_range(lock_file, F_OFD_SETLK, F_UNLCK), EIO);
+  EXPECT_FALSE(write_file_text(file, "bad"));
+  EXPECT_EQ(lock_range(lock_file, F_SETLK, F_UNLCK, 1, 1), EIO);
+  EXPECT_TRUE(write_file_text(file, "new"));
+  EXPECT_FALSE(write_file_text(lock_file, "bad"));
+  // A script can ignore this error.
+  EXPECT_EQ(lock_range(lock_file, F_SETLK, F_WRLCK, 0, 2), EIO);
+  EXPECT_FALSE(write_file_text(file, "bad"));
+}
+
+TEST_F(MountLockFileTest, StoreOfAnExpiredHolderDoesNotOutlastItsUnlock) {
+  const SharedMapping mapping(open_file("a/data"), 3);
+  const FileDescriptor lock_file = open_locked_file("a/lock");
+  ASSERT_TRUE(replace_session());
+  mapping.store_text(0, "bad");
+  EXPECT_EQ(change_flock(lock_file, LOCK_UN), EIO);
+  EXPECT_EQ(mapping.synchronize_pages(), EIO);
+  EXPECT_EQ(read_under_remote_lock(), "old");
+}
+
+// The check is expected to fail, because the writer is no longer a descendant of the holder.
+TEST_F(MountLockFileTest, KnownIssueExpiryFencesAReparentedDescendant) {
+  ASSERT_TRUE(run_script(R"sh(
+    flock a/lock bash -ec '
+      source functions
+      ( (until [[ -e expired ]]; do sleep 0.05; done; printf bad 1<>a/data || true; touch finished) & )
+      evict_session a
+      wait_for_session a
+      touch expired
+      until [[ -e finished ]]; do sleep 0.05; done'
+  )sh"));
+  const std::string content = read_under_remote_lock();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "old"), "content");
+}
+
+// The check is expected to fail, because the kernel copies to the page before it sends the write.
+TEST_F(MountLockFileTest, KnownIssueRefusedWriteIsInvisibleOnItsMount) {
+  const FileDescriptor file = open_file("a/data");
+  const FileDescriptor reader = open_file("a/data", O_RDONLY);
+  const FileDescriptor lock_file = open_locked_file("a/lock");
+  ASSERT_TRUE(replace_session());
+  std::atomic<bool> is_finished = false;
+  const std::jthread writer([&] {
+    for (int attempt = 0; attempt < 200; ++attempt) EXPECT_FALSE(write_file_text(file, "b"));
+    is_finished = true;
+  });
+  bool is_visible = false;
+  while (!is_finished) is_visible |= read_file_text(reader) == "bld";
+  if (!is_visible) GTEST_SKIP() << "the race did not occur";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_visible), "is_visible");
 }
 
 using MountUnavailableShardTest = ClusterFixture;
