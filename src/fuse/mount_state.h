@@ -43,6 +43,9 @@ struct FileHandle {
   pid_t opening_thread_id = 0;
   // The opener of a handle that can be mapped for writing, or 0 if /proc does not show it.
   std::optional<pid_t> mapping_process_id;
+  // For select_possibly_leased_nodes.
+  std::optional<int> opener_descriptor;
+  int failed_lease_probe_count = 0;
 };
 
 struct DirectoryHandle {

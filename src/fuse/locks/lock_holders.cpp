@@ -48,7 +48,7 @@ bool LockHolders::includes_thread(ProcessInspector& inspector, pid_t thread_id) 
 
 bool LockHolders::may_map_inode(ProcessInspector& inspector, InodeId inode) const {
   return std::ranges::any_of(processes_, [&](pid_t id) {
-    return inspector.read_files(id).read_write_inodes.contains(inode);
+    return inspector.read_files(id).read_write_descriptors.contains(inode);
   });
 }
 

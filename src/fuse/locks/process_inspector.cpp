@@ -1,5 +1,6 @@
 #include "fuse/locks/process_inspector.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -8,6 +9,8 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <fstream>
+#include <optional>
 #include <utility>
 
 #include "fuse/caller/process_status.h"
@@ -25,6 +28,24 @@ std::vector<std::filesystem::path> list_directory_paths(const std::filesystem::p
   return paths;
 }
 
+struct DescriptorTarget {
+  dev_t device = 0;
+  InodeId inode;
+};
+
+std::optional<DescriptorTarget> read_descriptor_target(const std::filesystem::path& path) {
+  struct statx file = {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &file) != 0) return std::nullopt;
+  return DescriptorTarget{makedev(file.stx_dev_major, file.stx_dev_minor), InodeId(file.stx_ino)};
+}
+
+// The mode of the link is the access mode of the descriptor.
+bool is_read_write_descriptor(const std::filesystem::path& path) {
+  constexpr mode_t kReadWriteMode = S_IRUSR | S_IWUSR;
+  struct stat link = {};
+  return lstat(path.c_str(), &link) == 0 && (link.st_mode & kReadWriteMode) == kReadWriteMode;
+}
+
 }  // namespace
 
 const ProcessFiles& ProcessInspector::read_files(pid_t process_id) {
@@ -32,18 +53,28 @@ const ProcessFiles& ProcessInspector::read_files(pid_t process_id) {
   ProcessFiles& files = position->second;
   if (!is_new) return files;
   for (const auto& path : list_directory_paths(fmt::format("/proc/{}/fd", process_id))) {
-    struct statx file = {};
-    if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &file) != 0) continue;
+    const std::optional<DescriptorTarget> target = read_descriptor_target(path);
+    if (!target) continue;
     files.is_known = true;
-    if (makedev(file.stx_dev_major, file.stx_dev_minor) != device_) continue;
-    files.inodes.emplace(file.stx_ino);
-    // The mode of the link is the access mode of the descriptor.
-    constexpr mode_t kReadWriteMode = S_IRUSR | S_IWUSR;
-    struct stat link = {};
-    if (lstat(path.c_str(), &link) == 0 && (link.st_mode & kReadWriteMode) == kReadWriteMode)
-      files.read_write_inodes.emplace(file.stx_ino);
+    if (target->device != device_) continue;
+    files.inodes.insert(target->inode);
+    int descriptor = 0;
+    if (is_read_write_descriptor(path) && absl::SimpleAtoi(path.filename().string(), &descriptor))
+      files.read_write_descriptors.emplace(target->inode, descriptor);
   }
   return files;
+}
+
+bool ProcessInspector::is_open_without_lease(pid_t process_id, int descriptor,
+                                             InodeId inode) const {
+  const std::string path = fmt::format("/proc/{}/fd/{}", process_id, descriptor);
+  const std::optional<DescriptorTarget> target = read_descriptor_target(path);
+  if (!target || target->device != device_ || !is_read_write_descriptor(path)) return false;
+  std::string description;
+  std::getline(std::ifstream(fmt::format("/proc/{}/fdinfo/{}", process_id, descriptor)),
+               description, '\0');
+  return absl::StrContains(description, fmt::format("\nino:\t{}\n", inode.value)) &&
+         !absl::StrContains(description, " LEASE ");
 }
 
 std::set<pid_t> ProcessInspector::list_processes_with_file(InodeId inode) {

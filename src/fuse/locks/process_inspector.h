@@ -13,7 +13,7 @@ namespace reelfs::fuse {
 // What one process has open on a file system.
 struct ProcessFiles {
   std::set<InodeId> inodes;
-  std::set<InodeId> read_write_inodes;
+  std::map<InodeId, int> read_write_descriptors;
   // False if the daemon may not inspect the descriptors, or the process has exited.
   bool is_known = false;
 };
@@ -26,6 +26,8 @@ class ProcessInspector {
   explicit ProcessInspector(dev_t device) : device_(device) {}
 
   const ProcessFiles& read_files(pid_t process_id);
+  // True if `descriptor` of the process is known to be open on `inode` with O_RDWR and no lease.
+  [[nodiscard]] bool is_open_without_lease(pid_t process_id, int descriptor, InodeId inode) const;
   // Omits the daemon.
   std::set<pid_t> list_processes_with_file(InodeId inode);
   // Returns the process of the thread and its ancestors, or nothing if /proc does not show it.

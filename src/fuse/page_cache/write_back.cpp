@@ -10,6 +10,7 @@
 #include <set>
 
 #include "fuse/kernel/kernel_version.h"
+#include "fuse/page_cache/lease_probe.h"
 #include "fuse/relocation/mount_walk.h"
 #include "fuse/session_recovery.h"
 
@@ -43,12 +44,13 @@ Task<std::vector<KernelNodeId>> try_write_pages(MountState& state, std::vector<K
                                                 int (*write_pages)(int)) {
   const OwnMount mount{state.options.mount_point, state.device, state.node_generation};
   std::map<KernelNodeId, std::string> lease_fields;
-  for (const KernelNodeId id : nodes) {
-    const KernelNode& node = state.nodes.get_node(id);
-    // Only a write lease can exist beside a writable descriptor, and it excludes any second one.
-    if (node.file_size.get_readable_handle_count() > 1) continue;
+  const std::vector<KernelNodeId> leased_nodes =
+      co_await select_possibly_leased_nodes(state, nodes);
+  for (const KernelNodeId id : leased_nodes) {
+    const KernelNode* node = state.nodes.find_node(id);
+    if (node == nullptr) continue;
     lease_fields[id] = fmt::format(" {:02x}:{:02x}:{} ", major(mount.device), minor(mount.device),
-                                   node.inode.value);
+                                   node->inode.value);
   }
   const auto remaining_nodes = std::make_shared<std::vector<KernelNodeId>>(std::move(nodes));
   const auto open_and_write = [mount, lease_fields, remaining_nodes, write_pages] {
