@@ -97,5 +97,5 @@ Three nodes on one shared machine, development builds, three alternating runs. E
 | The same, isolated | 2.2 to 3.2 ms | 24 to 34 ms |
 | Beside 100 of them, in a loop | 1.7 to 2.2 ms | 28 to 30 ms |
 
-The stream's difference is noise: an earlier pair had 324 and 218 MiB/s. The isolated release pays for [reading `/proc/locks`](../bugs/mount-locks/own-open-breaks-lease.md).
+The stream's difference is noise: an earlier pair had 324 and 218 MiB/s. The isolated release paid for [reading `/proc/locks`](../bugs/mount-locks/own-open-breaks-lease.md), which [the review](../reviews/lock-files-and-expiry.md) mostly removed.
 The earlier prototype took 269 to 411 ms for the last row. Files without a lease cost one request each; a batched request was not built.

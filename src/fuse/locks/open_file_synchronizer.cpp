@@ -14,6 +14,8 @@ namespace {
 
 // Longer than a failover, which therefore drops no pages.
 constexpr Duration kAttributeReadTimeout = 2s;
+// A collection can wait for an unavailable file.
+constexpr Duration kCollectionWaitTimeout = 1s;
 
 // `file` keeps the session, and makes it remember the attributes.
 Task<> read_file_attributes(MountState& state, HandleId id, SessionFilePointer file,
@@ -92,6 +94,7 @@ Task<> OpenFileSynchronizer::collect_other_stores(InodeId locked_inode) {
     has_other_file = true;
   }
   if (!has_other_file) co_return;
+  const Future<bool> completion = newest_collection_.emplace();
   const Semaphore::Permit permit = co_await collection_mutex_.acquire();
   std::vector<KernelNodeId> nodes(uncollected_nodes_.begin(), uncollected_nodes_.end());
   uncollected_nodes_.clear();
@@ -100,6 +103,13 @@ Task<> OpenFileSynchronizer::collect_other_stores(InodeId locked_inode) {
         "cannot collect the stores to mappings before the release of a lock on inode {}: {}",
         locked_inode, describe_error(status.error()));
   }
+  completion.set_value(true);
+}
+
+Task<> OpenFileSynchronizer::wait_for_collections() {
+  if (!newest_collection_ || newest_collection_->is_ready()) co_return;
+  const Future<bool> completion = *newest_collection_;
+  if (!co_await completion.wait_for(kCollectionWaitTimeout)) newest_collection_.reset();
 }
 
 }  // namespace reelfs::fuse

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <set>
 
 #include "fuse/nodes/node_table.h"
@@ -23,6 +24,9 @@ class OpenFileSynchronizer {
   Task<> refresh_other_files(KernelNodeId locked_node);
   // Before a release, waits until the session has buffered the stores to their mappings.
   Task<> collect_other_stores(InodeId locked_inode);
+  // A collection opens files of the mount, which makes umount fail with EBUSY. The close of a
+  // locked file does not wait for it, so the close of a collected file must.
+  Task<> wait_for_collections();
 
  private:
   Task<> refresh_file(HandleId id);
@@ -36,6 +40,7 @@ class OpenFileSynchronizer {
   // Concurrent releases share one collection.
   std::set<KernelNodeId> uncollected_nodes_;
   Semaphore collection_mutex_{1};
+  std::optional<Future<bool>> newest_collection_;
 };
 
 }  // namespace reelfs::fuse

@@ -230,6 +230,9 @@ Task<Status> serve_flush(Request& request, HandleId id, LockOwnerId owner) {
       session && session != open->session) {
     CO_RETURN_IF_ERROR(co_await session->release_owner_locks(inode, owner));
   }
+  if (MountState& state = request.get_state();
+      may_have_dirty_pages(state, state.files.get_handle(id).node))
+    co_await state.file_synchronizer.wait_for_collections();
   co_return flush_status ? release_status : flush_status;
 }
 

@@ -336,6 +336,47 @@ TEST_F(MountLockFileTest, StoreOfAnExpiredHolderDoesNotOutlastItsUnlock) {
   EXPECT_EQ(read_under_remote_lock(), "old");
 }
 
+TEST_F(MountLockFileTest, UnmountSucceedsRightAfterTheClosesOfALockFileAndItsData) {
+  std::ofstream(get_path("holder.py")) << R"py(
+import ctypes, fcntl, mmap, os
+lock = os.open("a/lock", os.O_RDONLY)
+fcntl.flock(lock, fcntl.LOCK_EX)
+files = [os.open(f"a/data{index}", os.O_RDWR) for index in range(20)]
+assert all(os.pread(descriptor, 3, 0) == b"old" for descriptor in files)
+# The daemon waits for the first file's pages, and opens the other files afterwards.
+first, *others = sorted(files, key=lambda descriptor: os.fstat(descriptor).st_ino)
+os.ftruncate(first, 16 << 20)
+with mmap.mmap(first, 0) as mapping:
+    mapping[3:] = bytes(len(mapping) - 3)
+    for descriptor in [lock, *others]:
+        os.close(descriptor)
+os.close(first)
+assert ctypes.CDLL(None, use_errno=True).umount(b"a") == 0, os.strerror(ctypes.get_errno())
+)py";
+  EXPECT_TRUE(run_script(R"sh(
+    printf old | tee b/data{0..19}
+    for _ in {1..5}; do
+      python3 holder.py
+      reelfs mount --config cluster/client.toml a
+    done
+  )sh"));
+}
+
+// The check is expected to fail, because a write-back does not identify the process that stored.
+TEST_F(MountLockFileTest, KnownIssueNextHolderStoresBesideAnExpiredHolder) {
+  ASSERT_TRUE(run_script(R"sh(
+    source functions
+    flock a/lock bash -c 'touch locked; until [[ -e finished ]]; do sleep 0.05; done' 3<>a/data &
+    trap 'touch finished; wait' EXIT
+    until [[ -e locked ]]; do sleep 0.05; done
+    evict_session a
+    wait_for_session a
+    flock a/lock python3 -c 'import mmap, os; mmap.mmap(os.open("a/data", os.O_RDWR), 3)[:] = b"new"'
+  )sh"));
+  const std::string content = read_under_remote_lock();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "new"), "content");
+}
+
 // The check is expected to fail, because the writer is no longer a descendant of the holder.
 TEST_F(MountLockFileTest, KnownIssueExpiryFencesAReparentedDescendant) {
   ASSERT_TRUE(run_script(R"sh(
