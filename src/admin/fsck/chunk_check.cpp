@@ -133,16 +133,23 @@ class ChunkCheck {
                            fmt::format("shard {} is still checking its file data", shard_));
       co_return true;
     }
-    const auto report_mixed_file = [this](std::string_view key, rpc::Empty) {
-      const InodeId inode(metadata::Key::parse_integer(key, 0));
+    std::vector<InodeId> mixed_files;
+    const auto add_mixed_file = [&](std::string_view key, rpc::Empty) {
+      mixed_files.emplace_back(metadata::Key::parse_integer(key, 0));
+    };
+    CO_RETURN_IF_ERROR(co_await context_.scan_table<rpc::Empty>(shard_, metadata::Table::kMixedFile,
+                                                                1, add_mixed_file));
+    for (const InodeId inode : mixed_files) {
+      CO_ASSIGN_OR_RETURN(const auto row, co_await context_.read_row<metadata::InodeRow>(
+                                              shard_, metadata::make_inode_key(inode), 1));
+      // A repair also erases the kMixedFile rows of removed files.
+      if (!repairs_damage_ && (!row || row->link_count == 0)) continue;
       context_.add_finding(
           DamageKind::kMixedContent,
           fmt::format("inode {} may have only part of the changes that a forced recovery discarded",
                       inode),
           inode);
-    };
-    CO_RETURN_IF_ERROR(co_await context_.scan_table<rpc::Empty>(shard_, metadata::Table::kMixedFile,
-                                                                1, report_mixed_file));
+    }
     co_return false;
   }
 

@@ -59,6 +59,12 @@ Task<Result<rpc::Empty>> SnapshotManager::enter_barrier(EnterBarrierRequest requ
         const auto recovery = view.get_row<file::ChunkRecoveryRow>(Key(Table::kChunkRecovery));
         if (recovery && recovery->next_block)
           return make_failure("is checking its file data after a forced recovery");
+        const Key incomplete_blocks(Table::kIncompleteBlock);
+        if (recovery &&
+            !view.scan_rows(incomplete_blocks, incomplete_blocks.get_prefix_end(), 1).empty()) {
+          return make_failure(
+              "awaits file data on absent disks after a forced recovery; start or remove them");
+        }
         SnapshotState state = leader_.get_snapshot_state();
         state.snapshots.push_back(
             {request.epoch, request.tag, allocator_.skip_reserved_numbers(view)});

@@ -1,8 +1,12 @@
 // Random changes, rewrites and faults, followed by forced recoveries from replicas of any age.
+#include <gtest/gtest-spi.h>
+
+#include <functional>
 #include <set>
 
 #include "admin/maintenance.h"
 #include "admin/recovery.h"
+#include "admin/snapshots.h"
 #include "support/cluster_test.h"
 
 namespace reelfs::admin {
@@ -133,7 +137,8 @@ class ChunkRecoveryTest : public ClusterTest, public testing::WithParamInterface
   }
 
   // Only metadata is lost, because the lost nodes return with their chunks.
-  void recover_from_replica(NodeId survivor) {
+  void recover_from_replica(
+      NodeId survivor, const std::function<void()>& run_before_restart = [] {}) {
     std::vector<NodeId> lost_nodes = collect_status().shards.front().voters;
     std::erase(lost_nodes, survivor);
     for (const NodeId node : lost_nodes) cluster_->get_host(node).kill_process();
@@ -154,6 +159,7 @@ class ChunkRecoveryTest : public ClusterTest, public testing::WithParamInterface
       cluster_->start_node(survivor);
     }
     simulator_.run_for(draw_number(30) * 1s);
+    run_before_restart();
     for (const NodeId node : lost_nodes) cluster_->start_node(node);
     simulator_.run_for(30s);
 
@@ -248,6 +254,67 @@ TEST_P(ChunkRecoveryTest, UnchangedBytesSurviveAndNoByteIsInvented) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ChunkRecoveryTest, testing::Range<uint64_t>(0, 8));
+
+// Every file is changed and encoded after `survivor_` has failed.
+class MissedEncodingTest : public ChunkRecoveryTest {
+ protected:
+  void SetUp() override {
+    ChunkRecoveryTest::SetUp();
+    simulator_.run_for(200ms);
+    survivor_ = collect_status().shards.front().voters.back();
+    cluster_->get_host(survivor_).cut_power();
+    for (File& file : files_) write_data(file, 1, 1);
+    simulator_.run_for(60s);
+  }
+
+  size_t count_reported_files(DamageKind kind) {
+    const FsckReport report = cluster_->run_fsck();
+    return static_cast<size_t>(std::ranges::count_if(files_, [&](const File& file) {
+      return std::ranges::any_of(report.findings, [&](const Finding& finding) {
+        return finding.kind == kind && finding.file == file.inode;
+      });
+    }));
+  }
+
+  NodeId survivor_;
+};
+
+TEST_P(MissedEncodingTest, NoSnapshotKeepsExtentsThatAwaitAnAbsentDisk) {
+  // No label covers this file, so the search awaits the absent disks with any placement.
+  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = files_[0].inode, .size = 0}))));
+  simulator_.run_for(30s);
+  const auto run_snapshot_creation = [&](const std::string& name) {
+    return simulator_.run_task(create_snapshot(cluster_->get_admin_connection(), name));
+  };
+  Status early_status;
+  ASSERT_NO_FATAL_FAILURE(recover_from_replica(survivor_, [&] {
+    simulator_.run_for(30s);
+    early_status = run_snapshot_creation("early");
+  }));
+  ASSERT_FALSE(early_status);
+  EXPECT_NE(early_status.error().message.find("absent disks"), std::string::npos)
+      << describe_error(early_status.error());
+  EXPECT_TRUE(is_ok(run_snapshot_creation("late")));
+  EXPECT_EQ(count_reported_files(DamageKind::kUnreadableChunk), 1);
+}
+
+TEST_P(MissedEncodingTest, FsckOmitsARemovedFileWithMixedContent) {
+  ASSERT_NO_FATAL_FAILURE(recover_from_replica(survivor_));
+  ASSERT_EQ(count_reported_files(DamageKind::kMixedContent), kFileCount);
+  ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, "file-0"}))));
+  EXPECT_EQ(count_reported_files(DamageKind::kMixedContent), kFileCount - 1);
+}
+
+TEST_P(MissedEncodingTest, KnownIssueFileIsReadableAfterADiscardedTruncation) {
+  ASSERT_TRUE(is_ok(run_client(
+      session_->set_attributes({.inode = files_[0].inode, .size = kDataOffset + kWriteSize}))));
+  simulator_.run_for(60s);
+  ASSERT_NO_FATAL_FAILURE(recover_from_replica(survivor_));
+  const size_t unreadable_count = count_reported_files(DamageKind::kUnreadableChunk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreadable_count, 0), "unreadable_count");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MissedEncodingTest, testing::Values(uint64_t{0}));
 
 }  // namespace
 }  // namespace reelfs::admin
