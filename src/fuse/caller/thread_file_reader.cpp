@@ -61,7 +61,8 @@ std::string_view ThreadFileReader::read_file(pid_t thread_id) {
 }
 
 void ThreadFileReader::report_refusal(pid_t thread_id, int error_number) {
-  if (has_reported_refusal_) return;
+  // A daemon without root can never read a stack, so that is no misconfiguration.
+  if (has_reported_refusal_ || (file_name_ == "stack" && geteuid() != 0)) return;
   // The option hidepid makes a live thread look absent.
   has_reported_refusal_ = error_number == EACCES || error_number == EPERM ||
                           (error_number == ENOENT && getpgid(thread_id) >= 0);
