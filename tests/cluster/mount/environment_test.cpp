@@ -75,7 +75,7 @@ TEST_F(EnvironmentTest, ProcessThatCannotStartItsThreadsNamesTheCause) {
     # $1 is the first start that fails, counted for each thread.
     expect_exit() {
       local exit_code=0
-      strace -f -o /dev/null -e trace=clone3 -e inject=clone3:error=EAGAIN:when=$1+ \
+      ASAN_OPTIONS=$ASAN_OPTIONS:detect_leaks=0 strace -f -o /dev/null -e trace=clone3 -e inject=clone3:error=EAGAIN:when=$1+ \
         reelfs "${@:2}" 2>limit.log || exit_code=$?
       cat limit.log
       ((exit_code == 1))
@@ -139,7 +139,8 @@ TEST_F(EnvironmentTest, HelperRemountsAndIgnoresComments) {
 TEST_F(EnvironmentTest, HelperPassesASecurityContextToTheKernel) {
   expect_script_succeeds(R"sh(
     install_helper
-    strace -f -s 999 -o trace.log -e trace=mount -e inject=mount:error=EINVAL \
+    # LeakSanitizer does not work under ptrace.
+    ASAN_OPTIONS=$ASAN_OPTIONS:detect_leaks=0 strace -f -s 999 -o trace.log -e trace=mount -e inject=mount:error=EINVAL \
       $helper extra -o 'context="system_u:object_r:nfs_t:s0:c1,c2",noexec' || true
     grep -F 'context=\"system_u:object_r:nfs_t:s0:c1,c2\"' trace.log | grep MS_NOEXEC
     [[ $($helper extra -o 'context="a,b' 2>&1) == *'unmatched quote'* ]]

@@ -66,6 +66,7 @@ TEST_F(IsolatedFoundingVoterTest, KnownIssueElectsLeaderIfIsolatedDuringShardCre
     EXPECT_TRUE(
         is_ok(simulator_.run_task(admin::recover_shard(cluster_.get_admin_connection(), plan))));
   }
+  EXPECT_TRUE(is_ok(cluster_.finish_recovery()));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/maintenance.h"
+#include "admin/map_change.h"
 #include "admin/snapshots.h"
 #include "controller/requests.h"
 #include "metadata/links/link_rows.h"
@@ -179,9 +180,10 @@ TEST_P(LinkDirectoryTest, AnnouncedRecoveryRepeatsACompletedScan) {
     return simulator_.get_hooks().get_coverage_count("metadata.link_page_scanned");
   };
   const uint64_t expected_count = count_pages() + directories_.size() + 1;
-  ASSERT_TRUE(is_ok(simulator_.run_task(cluster_->get_admin_connection().get_router().call_leader(
-      kControllerShard, controller::AnnounceRecoveryRequest()))));
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::change_cluster_map(
+      cluster_->get_admin_connection(), controller::AnnounceRecoveryRequest()))));
   ASSERT_TRUE(simulator_.run_until([&] { return count_pages() >= expected_count; }, 1min));
+  ASSERT_TRUE(is_ok(cluster_->finish_recovery()));
   expect_recorded_links();
 }
 
