@@ -3,6 +3,8 @@
 One file per mechanism: the problem, the options with their numbers, and the choice.
 
 - [Limiting a client to its export and its sessions](access-control.md)
+- [One authorizer, and one NFS handle per inode](authorizer.md)
+- [Finding rewritten data after a forced recovery](chunk-labels.md)
 - [Reclaiming space while faults continue](chunk-reclamation.md)
 - [Chunk replication, repair and collection](chunk-repair.md)
 - [Chunk store: segments, index and the write path](chunk-store.md)
@@ -29,8 +31,10 @@ One file per mechanism: the problem, the options with their numbers, and the cho
 - [The leader evaluates, the log carries row writes](leader-evaluated-writes.md)
 - [Finding a shard's new leader](leader-search.md)
 - [Leases: long-lived keys under one lease per session](leases.md)
+- [The directories of an inode's links](link-directories.md)
 - [Listings beside renames](listings.md)
 - [Verifying every answer without slowing the load generator](load-generator.md)
+- [A lock covers the other files of its mount](lock-covers-other-files.md)
 - [flock across protocols](locks-across-protocols.md)
 - [A node's memory limit](memory-limit.md)
 - [Monitoring without a cost on the request path](monitoring.md)
@@ -39,8 +43,10 @@ One file per mechanism: the problem, the options with their numbers, and the cho
 - [The clients of macOS and FreeBSD](nfs-bsd-clients.md)
 - [NFS resends use the shards' request records, not a replicated reply cache](nfs-exactly-once.md)
 - [Callbacks, listings, groups and NFSv4.2](nfs-extensions.md)
+- [The NFS mount options that `export add` prints](nfs-mount-options.md)
 - [NFS opens: one commit, and four round trips per frame](nfs-opens.md)
 - [Open files of a mount: publication, expiry and memory](open-files.md)
+- [Checking a directory's parent in the path walk](parent-in-path-walk.md)
 - [Placement, bootstrap and the controller](placement.md)
 - [Packages for Rocky Linux 8 and 9 and Ubuntu 22.04](portable-packages.md)
 - [Failure detection and elections in Multi-Raft](raft-liveness.md)
@@ -55,4 +61,8 @@ One file per mechanism: the problem, the options with their numbers, and the cho
 - [The design of the simulation and the checker](simulation.md)
 - [Nodes that work but are slow](slow-nodes.md)
 - [Snapshots](snapshots.md)
+- [One admission point for space](space-admission.md)
+- [Which losses of mapped stores a daemon can remove](stores-to-mappings.md)
+- [Rolling upgrades start at release 0.4.0](supported-upgrades.md)
+- [The workload `task`](task-workload.md)
 - [Transactions: plans of checks and effects](transactions.md)

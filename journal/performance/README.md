@@ -30,3 +30,4 @@ Profiles, rooflines and each change's own gain. The figures are those of their t
 - [The figures of releases 0.2.0 to 0.4.0](release-figures.md)
 - [Scaling from 6 to 48 nodes: fewer packets](scaling.md)
 - [Runs on separate machines](separate-machines.md)
+- [0862b8d and the peers on `task`, and `farm` as a studio runs it](task-baseline.md)

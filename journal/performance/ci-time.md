@@ -65,3 +65,34 @@ third. The split does not depend on the core count, because a name collision wou
 A run failed because two local clusters, created within 60 ms of each other, both found ports 8184 to 8191 free. Nothing holds a port
 between that check and the server's start, or while a test keeps a node down. Each cluster test now has its own network namespace.
 Retrying with other ports would not have covered the second case, and a registry of ports would be state that only tests need.
+
+## 32 cores, and the edit cycle
+
+Release 0.4.0 took 25 minutes with a warm compiler cache, in five serial stages, and an edit in `src/fuse` took 134 s. All figures below are single runs on a
+shared host, beside other work.
+
+| The tests of one `dev` build | Cases | Sum of wall seconds | CPU seconds |
+|---|---|---|---|
+| `cluster_test` | 354 | 2,451 | 2,495 |
+| Scripted scenarios, without two disabled ones | 310 | 437 | 436 |
+| `planted_bug_test`, one process | 1 | 468 | 719 |
+| `server_test`, the longest other process | 1 | 132 | 132 |
+| `check-promises` | 4 | 254 | 479 |
+
+A cluster test uses one core on average and reserved six, so five ran at once. It now reserves two. Unit tests run in four shards, each planted bug and stored
+cluster is a test of its own, and both builds share one CTest process. The stored clusters had also waited for each other on a global lock.
+
+| `src/fuse/operations` as one unit | CPU seconds |
+|---|---|
+| Parsing and instantiation only | 10.1 |
+| `-O0`, rejected because simulations would run unoptimized | 14.9 |
+| `-O1` with an inlining threshold of 20 (the preset `dev`) | 20.3 |
+| The same with fast instruction selection and register allocation | 20.3 |
+| `-O1` without unwinding code | 27.2 |
+| `-O1`, with `-ftime-trace` | 32.1 |
+
+The threshold takes a whole `dev` build from 36 to 24 CPU minutes, or 87 s. Every directory is now a unit, which shortens an edit but repeats the parsing
+in both builds and in clang-tidy. The tests keep link-time optimization, because users run that executable.
+
+With a nearly empty compiler cache, the two builds and the lint took 632 s together, and were bound by CPU time. Precompiled headers, the lower threshold
+for the sanitized build, and a cache for clang-tidy were not tried.

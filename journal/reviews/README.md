@@ -2,13 +2,21 @@
 
 Independent checks, outside suites, and leads from reading.
 
+- [Test of chunk labels and the new `recover`](chunk-labels.md)
 - [Review of the code that the simulation does not run](design-review.md)
+- [Controls for the mount's limits that were blamed on Linux](linux-controls-mount.md)
+- [Controls for the limits of Linux's NFS client](linux-controls-nfs.md)
+- [Independent test of lock files and expiries](lock-files-and-expiry.md)
 - [The structure of `src/metadata`](metadata-structure.md)
 - [Guesses in the mount, and the leads of four reports](mount-name-leads.md)
 - [pynfs, Connectathon and fsx](nfs-conformance.md)
+- [Independent test of single NFS handles, the authorizer and reclaims](nfs-handles-and-reclaims.md)
 - [Outside test suites](outside-suites.md)
+- [Independent test of the parent check and of file handles](parent-check-and-file-handles.md)
 - [Planted bugs](planted-bugs.md)
 - [The promise check on real processes](promise-check.md)
 - [Two suspected bugs of `recover` that led to no change](recovery-leads.md)
+- [Independent test of space admission](space-admission.md)
 - [Leads in storage](storage-leads.md)
 - [Three remedies that did not apply](storage-remedies-seen-once.md)
+- [The upgrade from 0.4.0, the daemon's environment, and the workload `task`](upgrade-daemon-and-task.md)

@@ -30,7 +30,7 @@
 - [Creates deep below an export take twice the CPU time](export-depth-cpu-time.md)
 - [`::/0` admitted every IPv4 client](ipv6-network-admits-ipv4.md)
 - [`access` gave `EROFS` in a writable overlayfs](overlay-access.md)
-- [An open NFS file returns to its former export when its directory is removed (open)](removed-file-loses-export.md)
+- [An open NFS file returns to its former export when its directory is removed](removed-file-loses-export.md)
 - [During a rename, an NFS file had the rules of its former export](rename-selects-former-export.md)
 - [An upgrade broke the mounts of a renamed export](upgrade-changes-export-selection.md)
 - [Exporting a parent broke the mounts that lead to an export](wider-export-empties-mount.md)

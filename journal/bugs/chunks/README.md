@@ -31,6 +31,6 @@
 - [Transient read errors at startup deleted intact chunks](read-errors-discard-segments.md)
 - [Rebuilds skipped uncommitted chunks](rebuild-skips-uncommitted-chunks.md)
 - [A rebuilt index preferred a damaged duplicate](rebuilt-index-prefers-damaged-copy.md)
-- [Returning disks copy the chunks of failed writes (open)](returned-disks-copy-abandoned-chunks.md)
+- [Returning disks copy the chunks of failed writes](returned-disks-copy-abandoned-chunks.md)
 - [`safe-to-stop` accepted an active disk with the last copy](safe-to-stop-accepts-last-copy.md)
 - [A readable stripe with damage in many fragments was never repaired](stripe-with-scattered-damage.md)

@@ -22,7 +22,7 @@
 - [Two of three rebooted nodes serve nothing (open, no safe fix)](140-two-rebooted-voters.md)
 - [A voter that missed a shard's creation does not count after another voter is lost (open)](absent-founding-voter.md)
 - [Concurrent hard links to one file stopped completing](concurrent-links-livelock.md)
-- [A drain keeps a voter that has just failed, and drops a working one (open)](drain-keeps-failed-voter.md)
+- [A drain keeps a voter that has just failed, and drops a working one](drain-keeps-failed-voter.md)
 - [A draining node that fails is never declared dead (open)](failed-draining-node.md)
 - [A node that accepts no connections is never declared dead](firewalled-node-keeps-its-copies.md)
 - [After a power cut, a hung voter's pre-vote made elections fail](hung-voter-grants-pre-votes.md)
@@ -32,7 +32,7 @@
 - [Requests to `.snapshot` waited for lost machines](map-confirmation-waits-for-lost-nodes.md)
 - [A merge skipped the import of a slow former directory](merge-skips-slow-directory.md)
 - [`export list` and `snapshot list` answered from an old map](minority-lists-old-map.md)
-- [A mount does not find the few nodes that it still reaches (open)](mount-misses-reachable-node.md)
+- [A mount does not find the few nodes that it still reaches](mount-misses-reachable-node.md)
 - [A paused candidate of release 0.2.0 overwrote acknowledged entries](old-candidate.md)
 - [An older release on an empty data directory joins an upgraded cluster](old-release-joins-upgraded-cluster.md)
 - [Two outgoing voters exchanged the leadership at every tick](outgoing-voters-exchange-leadership.md)
@@ -49,6 +49,6 @@
 - [`status` failed once after the merges of an upgrade (not reproduced)](status-fails-after-merge.md)
 - [`status` and `safe-to-stop` ignored a change of the voters](status-ignores-transitions.md)
 - [A surge on very slow servers stops their service for a while (open)](surge-stops-service.md)
-- [Two firewalled nodes of five are never declared dead (open)](two-firewalled-nodes-stay-active.md)
+- [Two firewalled nodes of five are never declared dead](two-firewalled-nodes-stay-active.md)
 - [A leader that accepted no new connections blocked its shards and expired live sessions](unreachable-leader.md)
 - [A lock call took 15 s, and calls stalled for 11 s (open)](untraced-stalls.md)

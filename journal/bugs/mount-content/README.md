@@ -31,7 +31,7 @@
 - [`stat` or a rename lost a direct read into a mapping](pinned-pages-dropped.md)
 - [Two mounts disagreed after a store during a hole punch](punched-page-diverges.md)
 - [A read after a discarded store blocked the whole mount](read-after-lost-store-hangs-mount.md)
-- [The release of a shared lock waits for unrelated writes (open)](reader-waits-for-unrelated-writes.md)
+- [The release of a shared lock waits for unrelated writes](reader-waits-for-unrelated-writes.md)
 - [The remount of a writable export dropped `sync`](remount-sync-flag.md)
 - [A write-back replaced a later modification time](write-back-overtakes-utime.md)
 - [A write discarded a later store to a mapping](write-discards-later-store.md)

@@ -17,5 +17,6 @@
 - [Calls on a healthy shard wait for the root's shard (partly open)](calls-wait-for-root-shard.md)
 - [`hidepid` gave `EIO` to non-dumpable callers](hidden-caller.md)
 - [The mount did not compile with libfuse 3.16](libfuse-version.md)
+- [Task limits, missing capabilities and old kernels](restricted-environment.md)
 - [A client stayed slow after a double failure](slow-client-after-double-failure.md)
 - [The daemon kept a record for each caller of `stat`](stat-callers-accumulate.md)

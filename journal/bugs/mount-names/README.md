@@ -21,6 +21,7 @@
 - [`fstat` of a removed FIFO or `O_PATH` descriptor gave `ESTALE`](131-removed-mount-descriptors.md)
 - [`open` with `O_CREAT` gave `ESTALE` beside a changing symbolic link](142-create-estale.md)
 - [A directory's rename waited for unrelated files](directory-rename-waits.md)
+- [File handles gave `ESTALE` for existing files](evicted-file-handle.md)
 - [After a large extraction, working directories stopped following moves](extraction-stops-following-moves.md)
 - [`getcwd` showed a temporary name, under which a job saved its frames](getcwd-shows-temporary-name.md)
 - [`stat` returned a link count that its directory never had](link-count-omits-move.md)

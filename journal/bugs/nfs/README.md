@@ -38,19 +38,19 @@
 - [A killed multithreaded NFS job left its lock held](killed-nfs-threads-leave-lock.md)
 - [A restarted NFS job and a mount held one exclusive lock](killed-nfs-waiter-releases-lock.md)
 - [An open NFS file refused `ftruncate` after a move into a read-only export](moved-open-file-refuses-changes.md)
-- [An open NFS file refuses `fsetxattr` after a move into a restricted export (open)](moved-open-file-refuses-xattrs.md)
+- [An open NFS file refuses `fsetxattr` after a move into a restricted export](moved-open-file-refuses-xattrs.md)
 - [With `nconnect`, `unlink` blocked for up to 2 minutes or failed with EINTR](nconnect-delays-unlink.md)
 - [An NFS lock holder uses the size from another process's earlier `stat` (open)](nfs-delayed-attributes-under-lock.md)
 - [A delayed NFS reply lowers the size after a direct write (open)](nfs-direct-write-is-overwritten.md)
-- [An expired NFS lock holder overwrites the next holder's bytes (open)](nfs-expired-holder-overwrites.md)
-- [NFS `fstat` gives `ESTALE` for an open file that another machine has removed (open)](nfs-fstat-of-removed-file.md)
+- [An expired NFS lock holder overwrites the next holder's bytes](nfs-expired-holder-overwrites.md)
+- [NFS `fstat` gives `ESTALE` for an open file that another machine has removed](nfs-fstat-of-removed-file.md)
 - [NFS keeps setuid after a call that changes nothing (open)](nfs-keeps-setuid.md)
 - [After `access`, `listxattr` of an unreadable file was empty over NFS](nfs-listxattr-after-access.md)
 - [An NFS lock waiter starved beside two native mounts](nfs-lock-waiter-starves.md)
 - [NFS `mkdir` of an existing name gave `EROFS` in a read-only export](nfs-mkdir-in-read-only-export.md)
 - [An NFS `open` keeps the size from another process's earlier `open`](nfs-open-keeps-old-size.md)
 - [NFS `open` gives `ESTALE` while another machine keeps replacing the name (open)](nfs-open-of-republished-name.md)
-- [An overload of NFS renames outlasts its cause (partly fixed)](nfs-overload-outlasts-surge.md)
+- [An overload of NFS renames outlasts its cause](nfs-overload-outlasts-surge.md)
 - [An NFS listing had a renamed entry twice after a single failure](nfs-page-known-to-one-node.md)
 - [Over NFS, `..` stays the former parent after a remote move (open)](nfs-parent-of-moved-directory.md)
 - [NFS `rename` gives `ESTALE` for a directory that another machine has moved (open)](nfs-rename-of-moved-directory.md)

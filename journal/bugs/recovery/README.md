@@ -12,11 +12,11 @@
 - [`fsck` missed damaged snapshots](126-fsck-misses-snapshots.md)
 - [After `recover`, the incremental backup missed changes](backup-after-recover.md)
 - [A leader whose rows were known to be wrong kept serving](divergent-leader.md)
-- [`fsck` reports a readable last copy as lost (open)](fsck-misjudges-last-copy.md)
+- [`fsck` reports a readable last copy as lost](fsck-misjudges-last-copy.md)
 - [The runbook deleted readable files that `fsck` named](fsck-names-readable-files.md)
 - [`fsck` reported a lost chunk as degraded](fsck-omits-lost-file.md)
 - [`fsck` called lost snapshot data degraded](fsck-omits-lost-snapshot-data.md)
-- [A lock taken after a recovery is never released (open)](lock-after-recover-stays-held.md)
+- [A lock taken after a recovery is never released](lock-after-recover-stays-held.md)
 - [Reads of lost stripes blocked during a handover](lost-data-blocks-reads.md)
 - [The procedure for lost file data did not finish](lost-data-procedure-never-finishes.md)
 - [A mount whose home shard was lost could not write to recovered shards](lost-home-shard-blocks-mount.md)
@@ -27,7 +27,7 @@
 - [`recover` from a replica with a hung disk lost encoded files](recover-from-hung-replica.md)
 - [`recover` skipped shards that were changing their voters](recover-ignores-joint-consensus.md)
 - [A recovery released a lock without fencing its holder](recover-leaves-holder-unfenced.md)
-- [`recover` loses the compacted part of a truncated stripe (open)](recover-loses-partly-compacted-stripe.md)
+- [`recover` loses the compacted part of a truncated stripe](recover-loses-partly-compacted-stripe.md)
 - [A recovery released the lock of a running reader](recover-releases-lock-of-reader.md)
 - [After `recover`, a schedule created a lost snapshot again](recover-reuses-snapshot-name.md)
 - [`recover` succeeded although it had skipped a shard](recover-skips-shard-silently.md)

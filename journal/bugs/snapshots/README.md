@@ -14,6 +14,7 @@
 - [The documented backup was not an exact copy](125-inexact-backup.md)
 - [`snapshot list` understated what a snapshot holds](132-understated-held-bytes.md)
 - [A backup of a snapshot from between `recover` and the repair omitted new files](backup-below-wrong-parent.md)
+- [The backup deleted a moved directory before sending it again](backup-deletes-before-sending.md)
 - [An exported snapshot could not be mounted over NFS](exported-snapshot-is-stale.md)
 - [A lengthened schedule created an expired snapshot again](lengthened-schedule-reuses-name.md)
 - [At 1,024 snapshots a schedule stopped](schedule-stops-at-limit.md)

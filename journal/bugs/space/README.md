@@ -16,22 +16,22 @@
 - [A drain or a rebuild filled one rack, and so the cluster](drain-or-rebuild-fills-cluster.md)
 - [A leader change could reclaim an open file that had been an `O_TMPFILE`](duplicate-orphans.md)
 - [One full disk gave `ENOSPC` just after a restart](enospc-before-first-report.md)
-- [`ENOSPC` beside two silent nodes and a full one (open)](enospc-beside-silent-nodes.md)
-- [`ENOSPC` beside two failed data disks and a full one (open)](enospc-beside-two-failed-disks.md)
-- [`ENOSPC` with five copies in two racks (open)](enospc-with-five-copies-in-two-racks.md)
+- [`ENOSPC` beside two silent nodes and a full one](enospc-beside-silent-nodes.md)
+- [`ENOSPC` beside two failed data disks and a full one](enospc-beside-two-failed-disks.md)
+- [`ENOSPC` with five copies in two racks](enospc-with-five-copies-in-two-racks.md)
 - [Very fragmented files stopped a shard's reclamation](fragmented-orphans-stop-reclamation.md)
 - [A removed file kept its space](held-file-is-not-reclaimed.md)
-- [Mode changes hang a full cluster without snapshots (open)](mode-changes-exhaust-reserve.md)
-- [A move off a full disk can fill the last disk with space (open)](move-fills-last-disk.md)
+- [Mode changes hang a full cluster without snapshots](mode-changes-exhaust-reserve.md)
+- [A move off a full disk can fill the last disk with space](move-fills-last-disk.md)
 - [Five copies in unequal racks had a capacity of 0](no-capacity-in-unequal-racks.md)
 - [Rebuilds and compaction gave `ENOSPC` in a cluster with space](rebuild-wastes-space.md)
 - [Removing the file that had filled the cluster freed nothing](removal-frees-nothing-in-full-cluster.md)
 - [The 16th recovery stopped the reclamation of removed files](report-rounds-wrap.md)
 - [Voters on full nodes used up their reserves](shared-machine-voters-exhaust-reserve.md)
 - [Shrinking small files hung a full cluster](shrinking-exhausts-reserve.md)
-- [Copies of inodes for a snapshot exhaust the reserve (open)](snapshot-copies-exhaust-reserve.md)
+- [Copies of inodes for a snapshot exhaust the reserve](snapshot-copies-exhaust-reserve.md)
 - [An NFS open succeeded for a reclaimed file after a node's clock had stopped](stopped-clock-reclaims-open-file.md)
 - [Trimming truncated inline rows exhausted the reserve](trim-exhausts-reserve.md)
-- [Truncated data is not freed while a node is down (open)](truncated-space-waits-for-dead-node.md)
+- [Truncated data is not freed while a node is down](truncated-space-waits-for-dead-node.md)
 - [A truncation got `ENOSPC` in a full cluster](truncation-in-full-cluster.md)
-- [The retries of a waiting write fill the last working disk (open)](waiting-write-fills-last-disk.md)
+- [The retries of a waiting write fill the last working disk](waiting-write-fills-last-disk.md)
