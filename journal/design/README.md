@@ -12,6 +12,7 @@ One file per mechanism: the problem, the options with their numbers, and the cho
 - [Chunk groups by disk, and repair by the whole cluster](cluster-repair.md)
 - [The codec is derived from C++ types](codec.md)
 - [One node per machine](data-disks.md)
+- [Changes that are in the history, but not in the tree](deferred-changes.md)
 - [When and how a directory splits](directory-splits.md)
 - [One condition per disk](disk-condition.md)
 - [Erasure coding](erasure-coding.md)
