@@ -22,6 +22,12 @@ struct CallContext {
   std::any* connection_state = nullptr;
   // Set for a remote request, and for a one-way message whose sender accepts replies.
   const ReplyPath* reply_path = nullptr;
+  TransportVersion transport_version = kNewestTransportVersion;
+
+  // True for a request of release 0.4.0, which refuses a response with a field of a later one.
+  [[nodiscard]] bool is_from_previous_release() const {
+    return transport_version == kOldestTransportVersion;
+  }
 };
 
 class ServerConnection;

@@ -17,6 +17,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
       : server_(server),
         identity_(connection->get_peer_identity()),
         peer_address_(connection->get_peer_address()),
+        transport_version_(connection->get_transport_version()),
         connection_(std::move(connection)) {}
 
   void start_receiving(Position position) {
@@ -51,7 +52,8 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   [[nodiscard]] CallContext get_context(const FrameHeader& header) {
     const bool accepts_replies =
         header.kind == FrameKind::kRequest || header.call == kAcceptsReplies;
-    return {&identity_, &peer_address_, &handler_state_, accepts_replies ? &reply_path_ : nullptr};
+    return {&identity_, &peer_address_, &handler_state_, accepts_replies ? &reply_path_ : nullptr,
+            transport_version_};
   }
 
   bool try_send_message(MethodId method, SplicedString frame) {
@@ -225,6 +227,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   Position position_;
   PeerIdentity identity_;
   std::string peer_address_;
+  TransportVersion transport_version_;
   // Both are null after the connection has closed.
   std::unique_ptr<Connection> connection_;
   std::shared_ptr<FramePacer> pacer_ =

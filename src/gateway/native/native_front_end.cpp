@@ -34,15 +34,16 @@ Task<Result<Response>> convert_response(ClientAccess access, Task<Result<Respons
   co_return response;
 }
 
-Task<Result<ClusterFeatures>> get_cluster_features(const ShardRouter& router) {
+Task<Result<ClusterFeatures>> get_cluster_features(const ShardRouter& router,
+                                                   rpc::CallContext call) {
+  const bool uses_version_4 =
+      router.get_map().feature_version >= kFeatureVersion4 && !call.is_from_previous_release();
   co_return ClusterFeatures{
       .has_wide_times = true,
       .has_held_directories = true,
       .has_leases = true,
       .upload_size = select_upload_size(router.get_map()),
-      .fingerprint = router.get_map().feature_version >= kFeatureVersion4
-                         ? static_cast<uint32_t>(router.get_map().cluster_id.value)
-                         : 0};
+      .fingerprint = uses_version_4 ? static_cast<uint32_t>(router.get_map().cluster_id.value) : 0};
 }
 
 // Returns the part of a request that is measured.
@@ -414,8 +415,8 @@ void register_requests(ShardRouter& router, Gateway& gateway) {
 
 void register_native_front_end(ShardRouter& router, Gateway& gateway) {
   router.get_endpoint().register_handler<GetClusterFeaturesRequest>(
-      PeerRole::kClient, [&router](GetClusterFeaturesRequest, rpc::CallContext) {
-        return get_cluster_features(router);
+      PeerRole::kClient, [&router](GetClusterFeaturesRequest, rpc::CallContext call) {
+        return get_cluster_features(router, call);
       });
   router.get_endpoint().register_handler<GetRootSquashingRequest>(
       PeerRole::kClient, [&router, &gateway](GetRootSquashingRequest, rpc::CallContext call) {
