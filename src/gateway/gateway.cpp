@@ -27,7 +27,7 @@ Task<Result<typename Request::Response>> Gateway::forward_to_partition(Request r
   if constexpr (requires { check_arguments(request); })
     CO_RETURN_IF_ERROR(check_arguments(request));
   const InodeId directory = request.entry.directory;
-  const NameHash hash = compute_name_hash(router_.get_map().name_hash_key, request.entry.name);
+  const NameHash hash = compute_name_hash(router_.get_map(), request.entry.name);
   co_return co_await directory_router_.call_partition(directory, hash, std::move(request));
 }
 
@@ -39,6 +39,11 @@ Task<Result<Attributes>> Gateway::execute_request(LookupRequest request) {
 Task<Result<CreateResponse>> Gateway::execute_request(CreateRequest request) {
   const SessionId session = request.id.session;
   const uint8_t access_mask = request.open_access_mask;
+  if (request.umasked_bits != 0) {
+    const Status support = co_await check_acl_support();
+    if (metadata::has_transient_error(support)) co_return make_error(support.error());
+    if (!support) request.umasked_bits = 0;
+  }
   CO_ASSIGN_OR_RETURN(CreateResponse response, co_await forward_to_partition(std::move(request)));
   Attributes& attributes = response.attributes;
   if (!response.was_created) {
@@ -84,6 +89,8 @@ Task<Result<Attributes>> Gateway::execute_request(GetAttributesRequest request) 
 }
 
 Task<Result<Attributes>> Gateway::execute_request(SetAttributesRequest request) {
+  CO_RETURN_IF_ERROR(check_arguments(request));
+  if (request.access_acl || request.default_acl) CO_RETURN_IF_ERROR(co_await check_acl_support());
   CO_ASSIGN_OR_RETURN(Attributes attributes, co_await forward_request(std::move(request)));
   if (attributes.has_partial_times) co_await refresh_attributes(attributes);
   co_return attributes;
@@ -148,6 +155,16 @@ Task<Result<CreateSessionResponse>> Gateway::execute_request(CreateSessionReques
     if (router_.is_shard_reachable(shard)) break;
   }
   return router_.call_leader(shard, std::move(request));
+}
+
+Task<Status> Gateway::check_acl_support() {
+  // The sender may have learned the version from a node with a newer map.
+  if (router_.get_map().feature_version < kFeatureVersion4)
+    CO_RETURN_IF_ERROR(co_await map_lease_.confirm_map());
+  if (router_.get_map().feature_version >= kFeatureVersion4) co_return Status();
+  co_return make_error(ErrorCode::kNotSupported,
+                       "ACLs need feature version {}, and the cluster has {}", kFeatureVersion4,
+                       router_.get_map().feature_version);
 }
 
 Task<> Gateway::refresh_attributes(Attributes& attributes) {

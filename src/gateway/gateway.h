@@ -104,6 +104,9 @@ class Gateway {
 
   NamespaceReader& get_namespace_reader() { return reader_; }
 
+  // Fails with kNotSupported before feature version 4.
+  Task<Status> check_acl_support();
+
  private:
   template <typename Request>
   Task<Result<typename Request::Response>> forward_request(Request request) {

@@ -72,6 +72,7 @@ class LeasedValues {
   };
 
   Group& find_or_add_group(const LeaseKey& key);
+  void store_permissions(Group& group, const Permissions& permissions);
   void add_bytes(Group& group, size_t byte_count);
 
   absl::node_hash_map<LeaseKey, Group> groups_;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "protocol/name_hash.h"
 #include "protocol/types.h"
 #include "rpc/method.h"
 #include "runtime/network.h"
@@ -69,6 +70,8 @@ struct NodeDirectory {
   // For each shard, the index in `addresses` of its preferred leader.
   std::vector<uint32_t> leader_indexes;
   HashKey name_hash_key{};
+  // Not sent to release 0.4.0, which then mispredicts the shards of names with capital letters.
+  NameHashVersion name_hash_version = NameHashVersion::kCaseSensitive;
 };
 
 // Returns what a client needs to connect to any lane. Lane 0 always exists.
@@ -86,6 +89,8 @@ struct ClusterFeatures {
   uint32_t upload_size = 0;
   // The low bits of the cluster's id. 0 before feature version 4.
   uint32_t fingerprint = 0;
+  // True from feature version 4. Release 0.4.0 gets neither this nor the fingerprint.
+  bool has_acls = false;
 };
 
 struct GetClusterFeaturesRequest {

@@ -52,7 +52,8 @@ Lane::Lane(NodeContext& context, LaneIndex index)
   endpoint_.register_handler<GetUsageRequest>(
       PeerRole::kClient, [this](GetUsageRequest, rpc::CallContext) { return get_usage(); });
   endpoint_.register_handler<ListNodesRequest>(
-      PeerRole::kClient, [this](ListNodesRequest, rpc::CallContext) { return list_nodes(); });
+      PeerRole::kClient,
+      [this](ListNodesRequest, rpc::CallContext call) { return list_nodes(call); });
 }
 
 void Lane::install_map(std::shared_ptr<const ClusterMap> map) {
@@ -175,11 +176,12 @@ Task<Result<FileSystemUsage>> Lane::get_usage() {
       .available_bytes = own_usage.available_bytes / map.replica_count * node_count};
 }
 
-Task<Result<NodeDirectory>> Lane::list_nodes() {
+Task<Result<NodeDirectory>> Lane::list_nodes(rpc::CallContext call) {
   const ClusterMap& map = map_holder_.get_map();
   NodeDirectory directory{.metadata_lane_count = map.metadata_lane_count,
                           .data_lane_count = map.data_lane_count,
                           .name_hash_key = map.name_hash_key};
+  if (!call.is_from_previous_release()) directory.name_hash_version = map.name_hash_version;
   std::vector<uint32_t> address_indexes;
   for (const NodeInfo& node : map.nodes) {
     address_indexes.push_back(directory.addresses.size());

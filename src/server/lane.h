@@ -51,7 +51,7 @@ class Lane {
   void start_metadata_services();
   void start_data_services();
   Task<Result<FileSystemUsage>> get_usage();
-  Task<Result<NodeDirectory>> list_nodes();
+  Task<Result<NodeDirectory>> list_nodes(rpc::CallContext call);
 
   NodeContext& context_;
   LaneIndex index_;

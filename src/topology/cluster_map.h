@@ -17,6 +17,7 @@
 #include "topology/chunk_group.h"
 #include "topology/export.h"
 #include "topology/feature_version.h"
+#include "topology/name_hash_version.h"
 #include "topology/revocation.h"
 #include "topology/snapshots.h"
 
@@ -134,6 +135,8 @@ struct ClusterMap {
   // True from a forced recovery until the link counts have been repaired. An inode without links
   // can have an entry meanwhile, so none is reclaimed. From feature version 4.
   bool awaits_link_repair = false;
+  // Never changes. kCaseFolded in a cluster that was created with feature version 4.
+  NameHashVersion name_hash_version = NameHashVersion::kCaseSensitive;
 
   // Returns nullptr for an unknown shard.
   [[nodiscard]] const ShardInfo* find_shard(ShardId shard) const {

@@ -32,7 +32,7 @@ void InodeIndex::add_inode(InodeId id, const metadata::InodeRow& row) {
        static_cast<uint16_t>(has_overflow_counts), 0,
        static_cast<uint16_t>(rowless_link_count * hash_link_directory(id, row.link_directory))});
   if (is_directory && row.link_count > 0) {
-    directories.push_back({id, row.parent, row.permissions});
+    directories.push_back({id, row.parent, hash_permissions(row.permissions)});
   }
 }
 
@@ -96,6 +96,10 @@ InodeIndex::Inode* InodeIndex::find_inode(InodeId id) {
   const auto inode = std::ranges::lower_bound(
       inodes, offset, {}, [](Inode element) -> uint64_t { return element.offset; });
   return inode != inodes.end() && inode->offset == offset ? &*inode : nullptr;
+}
+
+uint64_t hash_permissions(const Permissions& permissions) {
+  return compute_keyed_hash(HashKey(), encode_value(permissions));
 }
 
 }  // namespace reelfs::admin::fsck

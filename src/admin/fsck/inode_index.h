@@ -26,7 +26,8 @@ class InodeIndex {
   struct Directory {
     InodeId id;
     InodeId parent;
-    Permissions permissions;
+    // ACLs can be a hundred times as large as this structure.
+    uint64_t permissions_hash = 0;
     uint16_t found_partition_count = 0;
     // For the search for loops.
     bool is_visited = false;
@@ -83,5 +84,7 @@ class InodeIndex {
   std::vector<Shard> shards_;
   absl::btree_map<InodeId, Counts> overflow_counts_;
 };
+
+[[nodiscard]] uint64_t hash_permissions(const Permissions& permissions);
 
 }  // namespace reelfs::admin::fsck

@@ -185,7 +185,7 @@ class TreeScanner {
                   "the partition of directory {} on shard {} covers [{}, {}), but the layout needs "
                   "[{}, {})",
                   id, shard, row.start, row.end, start, end);
-    } else if (row.permissions != directory->permissions) {
+    } else if (hash_permissions(row.permissions) != directory->permissions_hash) {
       add_suspect(
           DamageKind::kWrongPartitionPermissions, std::move(witnesses),
           "the partition of directory {} on shard {} has other permissions than the directory", id,
@@ -222,7 +222,7 @@ class TreeScanner {
     ++result_.entry_count;
     --partition.entry_balance;
     if (entry.target.type == FileType::kDirectory) --partition.subdirectory_balance;
-    const NameHash hash = compute_name_hash(map_->name_hash_key, entry.name);
+    const NameHash hash = compute_name_hash(*map_, entry.name);
     if (hash == metadata::parse_bucket_hash(key) && partition.start <= hash && hash < partition.end)
       return;
     add_suspect(DamageKind::kMisplacedEntry, {locate_inode(entry.target.inode)},

@@ -1,6 +1,7 @@
 #include "gateway/native/native_front_end.h"
 
 #include "gateway/access/client_access.h"
+#include "gateway/native/acl_stripping.h"
 #include "gateway/native/directory_name.h"
 #include "protocol/export_operations.h"
 #include "topology/revocation_query.h"
@@ -34,6 +35,13 @@ Task<Result<Response>> convert_response(ClientAccess access, Task<Result<Respons
   co_return response;
 }
 
+template <typename Response>
+Task<Result<Response>> await_and_strip_acls(Task<Result<Response>> task) {
+  Result<Response> response = co_await task;
+  if (response) strip_response_acls(*response);
+  co_return response;
+}
+
 Task<Result<ClusterFeatures>> get_cluster_features(const ShardRouter& router,
                                                    rpc::CallContext call) {
   const bool uses_version_4 =
@@ -43,7 +51,8 @@ Task<Result<ClusterFeatures>> get_cluster_features(const ShardRouter& router,
       .has_held_directories = true,
       .has_leases = true,
       .upload_size = select_upload_size(router.get_map()),
-      .fingerprint = uses_version_4 ? static_cast<uint32_t>(router.get_map().cluster_id.value) : 0};
+      .fingerprint = uses_version_4 ? static_cast<uint32_t>(router.get_map().cluster_id.value) : 0,
+      .has_acls = uses_version_4};
 }
 
 // Returns the part of a request that is measured.
@@ -406,7 +415,9 @@ void register_requests(ShardRouter& router, Gateway& gateway) {
   (router.get_endpoint().register_handler<Requests>(
        PeerRole::kClient,
        [&router, &gateway](Requests request, rpc::CallContext call) {
-         return serve_request(router, gateway, std::move(request), call);
+         auto task = serve_request(router, gateway, std::move(request), call);
+         if (call.is_from_previous_release()) return await_and_strip_acls(std::move(task));
+         return task;
        }),
    ...);
 }

@@ -2,6 +2,7 @@
 #include "metadata/operations/entry_rules.h"
 #include "metadata/operations/operations.h"
 #include "metadata/space_admission.h"
+#include "protocol/acl.h"
 
 namespace reelfs::metadata {
 namespace {
@@ -25,10 +26,15 @@ Permissions derive_permissions(const CreateRequest& request, const Permissions& 
   const bool inherits_group = (directory.mode & S_ISGID) != 0;
   Permissions permissions{request.type == FileType::kSymlink ? kSymlinkMode : request.mode,
                           credentials.user, inherits_group ? directory.group : credentials.group};
+  const uint16_t requested_mode = request.mode | request.umasked_bits;
+  if (!directory.acls.default_acl.empty() && request.type != FileType::kSymlink) {
+    permissions.mode = requested_mode;
+    inherit_default_acl(permissions, request.type, directory.acls.default_acl);
+  }
   if (request.type == FileType::kDirectory) {
     permissions.mode &= ~(S_ISUID | S_ISGID);
     if (inherits_group) permissions.mode |= S_ISGID;
-  } else if ((permissions.mode & S_IXGRP) != 0 && credentials.user != kRootUser &&
+  } else if ((requested_mode & S_IXGRP) != 0 && credentials.user != kRootUser &&
              !is_group_member(credentials, permissions.group)) {
     permissions.mode &= ~S_ISGID;
   }

@@ -104,8 +104,10 @@ class EffectWriter {
   }
 
   void operator()(const SetPartitionPermissions& effect) {
-    update_row<PartitionRow>(make_partition_key(effect.directory),
-                             [&](PartitionRow& row) { row.permissions = effect.permissions; });
+    update_row<PartitionRow>(make_partition_key(effect.directory), [&](PartitionRow& row) {
+      const Permissions previous = std::exchange(row.permissions, effect.permissions);
+      if (is_bug_planted("acl.partition_keeps_acls")) row.permissions.acls = previous.acls;
+    });
     if (!effect.overrides_time) return;
     update_row<PartitionCounters>(make_counters_key(effect.directory), override_partition_time);
     if (leader_.get_shard_id() != get_home_shard(effect.directory)) return;

@@ -100,6 +100,13 @@ TEST_F(FsckTest, DetectsStalePartitionPermissions) {
   EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kWrongPartitionPermissions));
 }
 
+TEST_F(FsckTest, DetectsAStaleDefaultAclOfAPartition) {
+  Permissions permissions = run_client(session_->get_directory_permissions(inner_)).value();
+  permissions.acls.default_acl = {{AclTag::kOwner}, {AclTag::kOwningGroup}, {AclTag::kOthers}};
+  apply_effect(inner_, metadata::SetPartitionPermissions{inner_, permissions});
+  EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kWrongPartitionPermissions));
+}
+
 TEST_F(FsckTest, DetectsWrongCounters) {
   store_row_on_all_replicas(get_home_shard(inner_), metadata::make_counters_key(inner_),
                             encode_value(metadata::PartitionCounters{.entry_count = 7}));
