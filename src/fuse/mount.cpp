@@ -34,7 +34,7 @@ void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
   const unsigned features = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_POSIX_LOCKS |
                             FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS |
                             FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_CACHE_SYMLINKS |
-                            FUSE_CAP_EXPORT_SUPPORT;
+                            FUSE_CAP_EXPORT_SUPPORT | FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
   connection->want = features & connection->capable;
   connection->max_write = std::min(connection->max_write, kMaximumTransferSize);
   connection->max_background = get_background_request_limit();

@@ -1,5 +1,5 @@
 add_library(reelfs_simulation STATIC
-  fault_injector.cpp faults.cpp random_options.cpp scenario.cpp seed_runner.cpp
+  acl_check.cpp fault_injector.cpp faults.cpp random_options.cpp scenario.cpp seed_runner.cpp
   data_disk_faults.cpp garbage_check.cpp simulated_cluster.cpp snapshot_check.cpp
   small_disk_check.cpp snapshot_history.cpp topology_faults.cpp)
 target_include_directories(reelfs_simulation PUBLIC ${CMAKE_SOURCE_DIR}/tests)

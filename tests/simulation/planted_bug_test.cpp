@@ -26,6 +26,8 @@ void PrintTo(const PlantedBug& bug,
 
 std::vector<PlantedBug> list_planted_bugs() {
   return {
+      {"acl.partition_keeps_acls", {"lease"}, {"restart_node"}},
+      {"acl.previous_release_gets_lease", {"lease"}, {"restart_node"}},
       {"chunk.acknowledge_before_sync", {"frame"}, {"cut_all_power"}},
       {"chunk.decode_ignores_offset", {"content", "append"}, {"kill_node"}},
       {"chunk.replace_copies_by_partial_stripe", {"frame"}, {"fill_disks"}},

@@ -128,6 +128,12 @@ SimulatedClient SimulatedCluster::start_client(client::ClientOptions options, Pe
   return {process, process.create_object<client::Client>(process.get_network(), options)};
 }
 
+SimulatedClient SimulatedCluster::start_client_of_previous_release() {
+  const SimulatedClient client = start_client();
+  client.process.get_host().set_transport_version(kOldestTransportVersion);
+  return client;
+}
+
 Result<admin::ClusterStatus> SimulatedCluster::collect_status() {
   if (!admin_connection_) {
     ASSIGN_OR_RETURN(admin_connection_,

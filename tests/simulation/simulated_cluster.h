@@ -81,6 +81,8 @@ class SimulatedCluster {
   // The same with any credential. `host_name` may be an IP address, to match an export.
   SimulatedClient start_client(client::ClientOptions options, PeerIdentity identity,
                                const std::string& host_name);
+  // The nodes take this client for one of release 0.4.0.
+  SimulatedClient start_client_of_previous_release();
 
   // Fails if no node has answered since the cluster was created.
   Result<admin::ClusterStatus> collect_status();

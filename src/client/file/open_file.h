@@ -42,6 +42,8 @@ struct CreateFileOptions {
   OpenOptions open = {.access_mask = kAccessRead | kAccessWrite};
   // See CreateRequest::is_anonymous.
   bool is_anonymous = false;
+  // See CreateRequest::umasked_bits.
+  uint16_t umasked_bits = 0;
 };
 
 // Ends a blocking lock request, which then returns kInterrupted unless it has acquired the lock.

@@ -214,7 +214,8 @@ Task<Result<std::unique_ptr<OpenFile>>> Session::create_file(Credentials credent
                                                     .mode = options.mode,
                                                     .is_exclusive = options.is_exclusive,
                                                     .open_access_mask = options.open.access_mask,
-                                                    .is_anonymous = options.is_anonymous}));
+                                                    .is_anonymous = options.is_anonymous,
+                                                    .umasked_bits = options.umasked_bits}));
     const Attributes& attributes = response.attributes;
     cache_.get_path_refresher().record_create(entry.directory, credentials);
     if (response.was_created && response.token) {

@@ -40,6 +40,8 @@ class Request {
   [[nodiscard]] bool requires_groups(uint32_t opcode) const;
   [[nodiscard]] Credentials read_credentials() const;
   [[nodiscard]] pid_t get_thread_id() const { return fuse_req_ctx(handle_)->pid; }
+  // 0 unless the request creates an inode.
+  [[nodiscard]] mode_t get_umask() const { return fuse_req_ctx(handle_)->umask & ACCESSPERMS; }
   [[nodiscard]] bool is_caller_visible() const { return is_thread_visible(get_thread_id()); }
   [[nodiscard]] InodeId get_inode(KernelNodeId node) const {
     return state_.nodes.get_node(node).inode;

@@ -72,7 +72,7 @@ std::optional<Attributes> find_root_attributes_for_daemon(Request& request, Kern
       state.relocator.is_walking_thread(thread_id))
     return std::nullopt;
   // Older permissions would undo a refresh of PermissionRefresher.
-  const auto permissions = state.nodes.get_node(node).permissions.get_last_permissions();
+  const auto& permissions = state.nodes.get_node(node).permissions.get_last_permissions();
   if (!permissions || !check_access(request.read_credentials(), *permissions, FileType::kDirectory,
                                     kAccessExecute)) {
     return std::nullopt;
@@ -136,7 +136,10 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
   if (is_check_for_new_entry(request, node, call)) co_return make_error(ErrorCode::kNotFound);
   known_attributes.link_count = 0;
   attributes = known_attributes;
-  if (needs_only_permissions) attributes->mode |= S_IWUSR | S_IWGRP | S_IWOTH;
+  if (needs_only_permissions) {
+    attributes->mode |= S_IWUSR | S_IWGRP | S_IWOTH;
+    for (AclEntry& entry : attributes->acls.masked_entries) entry.rights |= kAccessWrite;
+  }
   co_return attributes;
 }
 

@@ -117,10 +117,11 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
 Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
                           fuse_file_info file_info) {
   const client::CreateFileOptions options{
-      .mode = static_cast<uint16_t>(mode & kModeMask),
+      .mode = static_cast<uint16_t>(mode & kModeMask & ~request.get_umask()),
       .is_exclusive = (file_info.flags & O_EXCL) != 0,
       .open = convert_to_open_options(file_info.flags),
-      .is_anonymous = (file_info.flags & O_TMPFILE) == O_TMPFILE};
+      .is_anonymous = (file_info.flags & O_TMPFILE) == O_TMPFILE,
+      .umasked_bits = static_cast<uint16_t>(mode & request.get_umask())};
   request.get_state().nodes.get_directory(name.parent).permission_check_count = 0;
   // This spreads the files over the partitions of the directory.
   if (options.is_anonymous) name.name = fmt::format("{:x}", get_loop().generate_random());

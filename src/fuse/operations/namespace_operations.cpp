@@ -107,12 +107,14 @@ Task<Status> serve_make_node(Request& request, KernelName name, mode_t mode, dev
   CO_ASSIGN_OR_RETURN(const FileType type, convert_to_file_type(mode));
   co_return co_await reply_with_found_entry(
       request, name,
-      co_await request.get_session()->create_entry({.credentials = request.read_credentials(),
-                                                    .entry = request.get_entry(name),
-                                                    .type = type,
-                                                    .mode = static_cast<uint16_t>(mode & kModeMask),
-                                                    .device_number = device_number,
-                                                    .symlink_target = std::move(symlink_target)}));
+      co_await request.get_session()->create_entry(
+          {.credentials = request.read_credentials(),
+           .entry = request.get_entry(name),
+           .type = type,
+           .mode = static_cast<uint16_t>(mode & kModeMask & ~request.get_umask()),
+           .device_number = device_number,
+           .symlink_target = std::move(symlink_target),
+           .umasked_bits = static_cast<uint16_t>(mode & request.get_umask())}));
 }
 
 Task<Status> serve_link(Request& request, KernelNodeId node, KernelName name) {

@@ -189,8 +189,9 @@ class OpenExecution {
 
   Task<Result<Attributes>> create_file(EntryName entry) {
     const bool has_verifier = operation_.create_mode >= CreateMode::kExclusive;
-    CO_ASSIGN_OR_RETURN(SetAttributesRequest changes,
-                        co_await resolve_attribute_changes(compound_, operation_.attributes));
+    CO_ASSIGN_OR_RETURN(AttributeChanges initial,
+                        co_await resolve_initial_attributes(compound_, operation_.attributes));
+    SetAttributesRequest& changes = initial.request;
     if (has_verifier && (changes.access_time || changes.modification_time)) {
       co_return make_error(NfsStatus::kInvalidArgument);
     }
@@ -200,7 +201,7 @@ class OpenExecution {
                           .entry = std::move(entry),
                           .is_exclusive = operation_.create_mode == CreateMode::kGuarded};
     request.open_slot = compound_.make_request_id(OperationPhase::kExecute).slot;
-    move_initial_attributes(changes, request);
+    move_initial_attributes(initial, request);
     if (has_verifier) store_verifier(request);
     counter_before_ = co_await read_counter_before(compound_, request.entry.directory);
     CO_ASSIGN_OR_RETURN(const CreateResponse response, co_await compound_.call_gateway(request));
