@@ -15,7 +15,7 @@ All but the last come from the single file system id.
 | A working directory moves between mounted exports | Works | `getcwd` and `..` give `ENOENT`. Buffered data and new files are stored. |
 | `chmod` by path of a file that moved into a read-only export while open for writing | `EROFS` | Succeeds, as the manual says |
 
-The first is open (`nfs_rename_between_exports_deletes_destination.py`). An inner export was a submount, so the kernel refused the call itself. Now it first renames the destination to `.nfsXXXX`. No option was built:
+The first is [partly fixed](../design/authorizer.md#renames-between-exports) (`nfs_rename_between_exports_deletes_destination.py`). An inner export was a submount, so the kernel refused the call itself. Now it first renames the destination to `.nfsXXXX`. The last option was built, for more pairs:
 
 | Option | Drawback |
 |---|---|

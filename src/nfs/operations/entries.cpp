@@ -3,6 +3,7 @@
 
 #include "nfs/attribute_codec.h"
 #include "nfs/operations/operations.h"
+#include "nfs/operations/rename_between_exports.h"
 
 namespace reelfs::nfs {
 namespace {
@@ -52,16 +53,19 @@ Task<Result<EntryName>> make_new_entry(Compound& compound, std::string_view name
   co_return entry;
 }
 
-// Returns the saved handle, which must be in the export of the current one.
-Result<FileHandle> get_source_handle(Compound& compound) {
+// Returns the saved handle, which must be in the file system of the current one.
+Result<FileHandle> get_source_handle(const Compound& compound) {
   if (!compound.saved_file || !compound.current_file) return make_error(NfsStatus::kNoFileHandle);
   const FileHandle& source = compound.saved_file->handle;
   if (source.is_pseudo_directory() != compound.current_file->handle.is_pseudo_directory())
     return make_error(NfsStatus::kCrossDevice);
-  if (!source.is_pseudo_directory() &&
-      !compound.saved_file->authorization.has_root(compound.get_export_root()))
-    compound.defer_refusal(make_error(NfsStatus::kCrossDevice));
   return source;
+}
+
+// True if the current directory has an export, and that does not contain the saved file.
+bool is_source_in_other_export(const Compound& compound) {
+  return !compound.current_file->authorization.is_empty() &&
+         !compound.saved_file->authorization.has_root(compound.get_export_root());
 }
 
 // Sends `request`, which changes one entry, and appends its change_info4.
@@ -149,6 +153,8 @@ Task<Status> execute_operation(Compound& compound, const CreateOperation& operat
 
 Task<Status> execute_operation(Compound& compound, const LinkOperation& operation) {
   CO_ASSIGN_OR_RETURN(const FileHandle source, get_source_handle(compound));
+  if (is_source_in_other_export(compound))
+    compound.defer_refusal(make_error(NfsStatus::kCrossDevice));
   LinkRequest request{.inode = source.inode};
   CO_ASSIGN_OR_RETURN(request.entry, co_await make_new_entry(compound, operation.name));
   if (source.type == FileType::kDirectory) co_return make_error(NfsStatus::kIsDirectory);
@@ -178,7 +184,11 @@ Task<Status> execute_operation(Compound& compound, const RenameOperation& operat
   for (const InodeId directory : directories) {
     counters.push_back(co_await read_counter_before(compound, directory));
   }
-  CO_RETURN_IF_ERROR(co_await compound.call_gateway(std::move(request)));
+  if (is_source_in_other_export(compound)) {
+    CO_RETURN_IF_ERROR(co_await rename_between_exports(compound, std::move(request)));
+  } else {
+    CO_RETURN_IF_ERROR(co_await compound.call_gateway(std::move(request)));
+  }
   // A rename changes two entries.
   const uint64_t change_count = 2 / directories.size();
   std::vector<Task<ChangeInfo>> reads;
