@@ -17,6 +17,12 @@ add_reelfs_test(simulation_test SOURCES scenario_test.cpp DEPENDS reelfs_simulat
 if(NOT REELFS_SANITIZERS)
   add_reelfs_test(planted_bug_test CORES_PER_CASE 2 SOURCES planted_bug_test.cpp
     DEPENDS reelfs_simulation)
+  # An expected failure; see journal/bugs/space/writes-to-small-disks-do-not-finish.md.
+  add_test(NAME KnownIssueWritesToSmallDisksFinish
+    COMMAND reelfs_simulate --seed 11 --seed-count 1 --fault slow_disk --workload content
+            --nfs-probability 0 --absence-probability 0)
+  set_tests_properties(KnownIssueWritesToSmallDisksFinish PROPERTIES
+    PASS_REGULAR_EXPRESSION "writes to small disks are blocked")
 endif()
 add_test(NAME ${test_name_prefix}simulation_seeds COMMAND reelfs_simulate --seed 1 --seed-count 24)
 

@@ -111,6 +111,8 @@ TEST_P(PlantedBugTest, FailsSeedThatPassesWithoutBug) {
                           bug.workload_names,
                           bug.absence_probability,
                           bug.nfs_probability};
+  // That phase has an open bug, whose failure would be taken for the planted one.
+  options.may_fill_small_disks = false;
   const std::optional<uint64_t> seed = find_failing_seed(options, kMaximumSeedCount);
   ASSERT_TRUE(seed.has_value());
   options.seed = seed.value_or(0);

@@ -259,7 +259,8 @@ class Scenario {
     if (random_.generate_bool(0.3)) RETURN_IF_ERROR(survive_double_failure(injector));
     // With a snapshot, a rename may get ENOSPC, which the checker refuses. SmallMetadataDiskTest
     // covers snapshots.
-    if (options_.seed % kSmallDiskSeedPeriod == 0 && snapshot_check_ == nullptr) {
+    if (options_.may_fill_small_disks && options_.seed % kSmallDiskSeedPeriod == 0 &&
+        snapshot_check_ == nullptr) {
       RETURN_IF_ERROR(injector.wait_until_healthy());
       RETURN_IF_ERROR(check_small_disks(cluster_, recorder_));
     }

@@ -22,6 +22,7 @@ struct ScenarioOptions {
   double absence_probability = 0.08;
   // Makes most workers use NFS for the calls that it can express.
   double nfs_probability = 0.3;
+  bool may_fill_small_disks = true;
 };
 
 struct ScenarioReport {
