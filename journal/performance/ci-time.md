@@ -97,5 +97,6 @@ in both builds and in clang-tidy. The tests keep link-time optimization, because
 With a nearly empty compiler cache, the two builds and the lint took 632 s together, and were bound by CPU time. Precompiled headers, the lower threshold
 for the sanitized build, and a cache for clang-tidy were not tried.
 
-The tests then took about 20 minutes, partly beside other builds, and the host took 10 to 18% of the CPU time. The goal of 15 minutes in all is missed.
+The tests then took 1,268 s, partly beside other builds, and the host took 10 to 18% of the CPU time. The goal of 15 minutes in all is missed.
 The sanitized `server_test` has shards of 350 to 440 s, and the cluster tests leave a quarter of the cores idle.
+The whole run had 529 CPU minutes. An edit in `src/fuse/operations` now rebuilds `reelfs` in 22 s with the preset `dev`.
