@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(reelfs VERSION 0.4.0 LANGUAGES CXX)
+project(reelfs VERSION 0.5.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -50,6 +50,7 @@ include(cmake/modules.cmake)
 foreach(directory
     src/base src/runtime src/rpc src/raft src/storage src/topology src/protocol src/chunk
     src/metadata src/controller src/gateway src/nfs src/failover src/server src/client src/admin
+    src/transfer
     src/fuse src/nfs_client src/bench src/cli tools/checker tools/posix_bench tools/history
     tools/soak tools/fill_index tests/simulation tests/fuzz tests/cluster tests/known_bugs)
   if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)

@@ -99,3 +99,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 of {{ $labels.operation }} is {{ $value | humanizeDuration }}."
+      - alert: ReelfsQuotaNearlyFull
+        expr: max by (path) (reelfs_quota_used_ratio) > 0.9 and max by (path) (reelfs_quota_level) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.path }} uses {{ $value | humanizePercentage }} of its quota."
+      - alert: ReelfsQuotaExceeded
+        expr: max by (path) (reelfs_quota_level) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.path }} has reached its quota, so new files get EDQUOT."

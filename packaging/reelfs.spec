@@ -15,8 +15,8 @@ Requires(post): coreutils, shadow-utils
 AutoReqProv: no
 
 %description
-The server, the FUSE client and the administration commands of reelfs, with a
-systemd unit and Prometheus alert rules. No service is enabled on installation.
+The server, the FUSE client and the administration commands of reelfs, with
+systemd units and Prometheus alert rules. No service is enabled on installation.
 
 %post -f %{packaging_directory}/postinst
 

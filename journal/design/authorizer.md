@@ -1,5 +1,7 @@
 # One authorizer, and one NFS handle per inode
 
+The single handle, the renames between exports and the rule for links in several exports have been [replaced](nfs-file-system-per-export.md). The authorizer remains.
+
 ## Problem
 
 The two front ends each found exports, squashed root, refused changes and recorded refusals, with three walks of the ancestors between them. An NFS file had two sources for its export, the
@@ -52,6 +54,27 @@ With Linux 6.1:
 
 An id for each mounted export, which inner exports inherit, would give the first column here, and one handle only within a mount. It was not built: an error is better than a silent loss,
 and `nosharecache` gives a client separate superblocks.
+
+## Renames between exports
+
+The server refused these with `EXDEV`, like Linux, for which each export was a file system. With one file system id, Linux renames an open destination to `.nfsXXXX` first,
+so the refusal [deleted it](../reviews/nfs-handles-and-reclaims.md). The server now performs the rename with the restrictions of both exports. It still gives `EXDEV` in these cases:
+
+| Case | Reason |
+|---|---|
+| Either export is read-only | Both directories change. |
+| The permissions forbid it | With `EACCES`, `mv` would stop where its copy used to succeed, as for root when only the destination squashes. |
+| Only the source squashes, and the caller has user or group 0, or the source is a directory or belongs to root | Root could then read root's files. Checking only the caller is not enough, because a client's root can rename as any other user. |
+| The source is or contains the root of one of the client's exports | The rename would change which export surrounds it. Linux never hides a destination that is a directory, so this refusal loses nothing. |
+
+Refusing every rename out of a squashing export would keep the loss for ordinary users' files. The source is therefore looked up before the rename. In the first version, root's file could replace it in between and leave the export.
+`RenameRequest` now has the checked inode, and a mismatch gives `NFS4ERR_DELAY`, because `EXDEV` would delete an open destination. `link` stays refused, because a link would give the file the rights of both exports.
+
+Such a rename costs a lookup, and for a directory one concurrent ancestor search per export (not measured). Renames inside one export are unchanged, so they can still move the root of an inner export, whose rules follow it.
+
+Four of the five `NfsRenameBetweenExports` tests and the case `writable` of the script failed before the change.
+
+`chmod` by path still works on a file that is open for writing and has moved into a read-only export. Its SETATTR names only the handle, so refusing it would also refuse `fchmod` of the open file.
 
 ## Upgrade
 

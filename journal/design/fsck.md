@@ -66,3 +66,25 @@ mount of 36108cc, and was killed after 3,042 changes. The second made 12,994 in 
 `.recovered-1`. This run lost no name; the other rows of the table are covered by `FsckRepairTest` only.
 
 The check of blocks reads the inode table a second time. Its cost on a large tree was not measured.
+
+## Summaries from the nodes
+
+The command fetched and decoded every inode row twice and every entry once, on one thread: 30 minutes of CPU for 900 million files. Every file that was deleted between its two passes was a suspect, and it failed above 2 million.
+
+| Option | Outcome |
+|---|---|
+| Each leader matches inodes and entries in one image of its shard, and returns the rest | Not built. The image must outlive many requests and leader changes, and the rest of all shards must be buffered. |
+| Leaders exchange entries with each other | Not built: a new distributed protocol |
+| Each leader reduces one page at a time | Chosen. It has no state, and the argument above is unchanged. |
+
+An ordinary inode becomes its id increment, type and directory hash. An entry becomes its target, after the leader has checked the name's hash. Blocks are compared entirely on the leader.
+If anything in a page needs a name or disagrees, the command reads that key range again as rows, so findings still come from one implementation.
+Inodes without an entry are read once more, and those that have lost their last link meanwhile are no suspects.
+
+| A million empty files, three nodes, development builds, alternating | Client CPU, s | Server CPU, s | Elapsed, s |
+|---|---|---|---|
+| Rows | 2.00; 1.72; 1.98 | 7.7; 5.7; 6.0 | 2.6; 2.2; 2.5 |
+| Summaries | 0.51; 0.42; 0.48 | 12.0; 6.0; 6.6 | 1.8; 1.6; 1.7 |
+
+Three lanes limit the elapsed time here. On 48 nodes the client is the limit, which extrapolates to 7 minutes, but an index of 4 GiB will miss the processor's caches more often.
+The check of file data still passes every block row and chunk through the command, and is the next limit.

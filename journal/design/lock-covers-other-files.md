@@ -16,6 +16,7 @@ The late shard never showed on three idle nodes; it shows in the simulation unde
 
 ## The mount fences the holder
 
+[A later rule](lost-locks.md) replaced parts of this section.
 `LostLockFence` refuses the changes of a process that has lost an exclusive lock, and of its descendants, until that descriptor is closed.
 
 | Option | Why not |

@@ -49,3 +49,16 @@ could not release its segments until RocksDB had flushed. The simulated store di
 Now memtables total at most 192 MiB and the reserve is 256 MiB. Files dense with tombstones are compacted at once, and
 replicas flush every 30 s. On a 2 GiB tmpfs, 63,174 rows were erased in 9.6 s, and 12 s later the database had shrunk from
 about 1 GiB to 1 MiB. A process that keeps taking the released space can still stall the node; it loses nothing.
+
+## Entries for an absent follower
+
+512 MiB cover about 170 s of the studio's peak, which is less than many reboots. The node then copied all of its shards.
+
+| Option | Outcome |
+|---|---|
+| Always keep a large log | Not built. Every restart reads the whole log, and its index takes 12 bytes per entry. |
+| A leader refuses to compact its own group | Not built. The writer would take the group for stalled, and copy its entries forward again and again. |
+| A leader reports lagging followers, and the budget of the whole log grows | Chosen. The other groups' entries are in the same segments anyway. |
+
+The budget shrinks by one segment per 250 ms afterwards, because a sudden decrease would make every group look stalled.
+Followers do not know who is absent. If a leadership moves during the outage, to a node that led no group of the absent node, that one shard is copied.

@@ -12,7 +12,7 @@ A change needs temporary space, lasting space, or both. The first needs a rate, 
 
 - `Leadership::finish_step` adds each entry's size to a counter. Beyond that, a cluster with 4 GiB available on every metadata disk pays a few comparisons per change: 59 of 325,000 `perf` samples in `bench hot-publish`, with the development build.
 - A node's rate is its space above a margin, divided by 8 s. Writes thus slow down to the speed of compaction. The controller sends the minimum to every node.
-- Requests that change files, and background tasks, wait for the rate before they take locks. `SpaceAdmission::admit_change` has the inode and the kind of change, as quotas will need.
+- Requests that change files, and background tasks, wait for the rate before they take locks. `SpaceAdmission::admit_change` has the inode and the kind of change.
 - Reclaiming a snapshot's file moves its rows to the history, so it needs only temporary space. It is paced, and no longer postponed.
 - `ENOSPC` needs evidence. If the capacity is 0, the controller adds the space of absent disks, and the garbage that has shrunk within a minute (`ReturningSpace`).
 

@@ -100,3 +100,7 @@ for the sanitized build, and a cache for clang-tidy were not tried.
 The tests then took 1,268 s, partly beside other builds, and the host took 10 to 18% of the CPU time. The goal of 15 minutes in all is missed.
 The sanitized `server_test` has shards of 350 to 440 s, and the cluster tests leave a quarter of the cores idle.
 The whole run had 529 CPU minutes. An edit in `src/fuse/operations` now rebuilds `reelfs` in 22 s with the preset `dev`.
+
+## An unexplained timeout
+
+`DiskThatAnotherProgramFillsCausesNoError` timed out once in nine runs, at daf40ff9 on a busy machine. Its NFS client's node had logged that most shards had no reachable leader. It was not traced.

@@ -81,6 +81,18 @@ and six nodes, of which one has lost power.
 
 The slow-node detector, the relays, and the hedges of Raft and of chunk reads answer other faults, and were not switched off.
 
+## The backlog after a restart of all nodes
+
+`BacklogOfARestartOfAllNodesEndsWithinFiveSeconds` limits the p90 of the eighth second to 50 ms. It failed with 4, 9 and 5 of 12 seeds in three builds, so any change of the schedule could fail it.
+Every worker refills its cache with serial lookups, which took about 19 ms on the saturated servers. The prefetcher needed 16 misses within 100 ms, so it never started.
+Neither did it for any mount that is more than 6 ms away. The waits for lookups no longer count towards those 100 ms.
+
+| Six seeds | p90 of the eighth second, ms |
+|---|---|
+| Before | 1,409; 26; 76; 46; 35; 84 |
+| Without usage reports, the first guess | 35; 44; 95; 21; 54; 21 |
+| Without the waits | 18; 18; 18; 16; 18; 16 |
+
 ## Real machines
 
 [Benchmarks](release-figures.md#faults-and-overload) has the runs.

@@ -1,6 +1,6 @@
 # The figures of releases 0.2.0 to 0.4.0
 
-This was the benchmark page of release 0.4.0. [The present page](../../docs/benchmarks.md) keeps the latest figure of each kind.
+This was the benchmark page of release 0.4.0. [The present page](../../docs/benchmarks.md) keeps the latest figure of each kind. `task` on release 0.4.0 has [its own entry](task-baseline.md).
 
 Every figure is with three durable copies and TLS, and every answer is verified. [`reelfs bench`](../../docs/bench.md) describes the
 workloads. A cell with several figures lists every run, in order. Latencies are in milliseconds.

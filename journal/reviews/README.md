@@ -2,6 +2,7 @@
 
 Independent checks, outside suites, and leads from reading.
 
+- [Independent test of ACLs](acls.md)
 - [Test of chunk labels and the new `recover`](chunk-labels.md)
 - [Review of the code that the simulation does not run](design-review.md)
 - [Controls for the mount's limits that were blamed on Linux](linux-controls-mount.md)
@@ -14,9 +15,22 @@ Independent checks, outside suites, and leads from reading.
 - [Outside test suites](outside-suites.md)
 - [Independent test of the parent check and of file handles](parent-check-and-file-handles.md)
 - [Planted bugs](planted-bugs.md)
+- [Independent test of the directory prefetch and the broker's eviction](prefetch-and-eviction.md)
 - [The promise check on real processes](promise-check.md)
+- [The promises of release 0.5.0, and their checks](promises-of-0.5.0.md)
 - [Two suspected bugs of `recover` that led to no change](recovery-leads.md)
 - [Independent test of space admission](space-admission.md)
 - [Leads in storage](storage-leads.md)
 - [Three remedies that did not apply](storage-remedies-seen-once.md)
 - [The upgrade from 0.4.0, the daemon's environment, and the workload `task`](upgrade-daemon-and-task.md)
+- [The kernel cache, checked against twelve rules](kernel-cache-rules.md)
+- [Independent test of `mount --restart`](mount-restart.md)
+- [Independent test of usage and quotas](usage-and-quotas.md)
+- [Independent test of the kernel cache](kernel-cache-test.md)
+- [Independent test of the early release of leases](early-lease-release.md)
+- [Independent tests: file copies, the export cache's confirmation, small disks](publish-and-small-disks.md)
+- [Independent test of the kernel cache as the default](kernel-cache-default.md)
+- [Review of the log's bound](log-backlog.md)
+- [Second independent test of the trash](trash.md)
+- [Independent test of one NFS file system per export](nfs-file-system-per-export.md)
+- [10,000 seeds, the upgrade and the first use of release 0.5.0](seeds-of-0.5.0.md)

@@ -32,7 +32,7 @@ The first test for `EBUSY` passed without the fix. It needed enough dirty pages 
 
 ## Open
 
-Each has an expected failure.
+[A later rule](../design/lost-locks.md) closed these three.
 
 - The kernel copies a write to the cached page before it sends the request. The next holder on the same mount read that value and committed its successor. No request that can fail precedes the copy.
 - The next holder's stores are discarded while the expired one has the data file open with `O_RDWR`. Accepting them would accept the expired holder's too.

@@ -4,7 +4,7 @@ Three real nodes, Linux 6.1 clients, ordinary users and squashed root. `fsck` wa
 
 ## Differences from 0.4.0
 
-All but the last come from the single file system id.
+All but the last came from the single file system id, which has been [removed](../design/nfs-file-system-per-export.md).
 
 | Case | 0.4.0 | Now |
 |---|---|---|
@@ -15,7 +15,7 @@ All but the last come from the single file system id.
 | A working directory moves between mounted exports | Works | `getcwd` and `..` give `ENOENT`. Buffered data and new files are stored. |
 | `chmod` by path of a file that moved into a read-only export while open for writing | `EROFS` | Succeeds, as the manual says |
 
-The first is open (`nfs_rename_between_exports_deletes_destination.py`). An inner export was a submount, so the kernel refused the call itself. Now it first renames the destination to `.nfsXXXX`. No option was built:
+The first is [partly fixed](../design/authorizer.md#renames-between-exports) (`nfs_rename_between_exports_deletes_destination.py`). An inner export was a submount, so the kernel refused the call itself. Now it first renames the destination to `.nfsXXXX`. The last option was built, for more pairs:
 
 | Option | Drawback |
 |---|---|

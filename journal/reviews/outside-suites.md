@@ -73,3 +73,16 @@ At bc4610e, on a disk. Every `fsck` was clean. fsstress, Connectathon and fsx ov
 | pjdfstest | 8,798 of 8,798 |
 | fsx, ten instances on three mounts for 5 minutes, with the defaults instead of `-c 5` | 519,427 operations; 66 kills; no mismatch |
 | pynfs cd47018, minor versions 1 and 2 | 172 of 184, and 186 of 198. COUR2 and the eleven DELEG tests fail as before. |
+
+## Release 0.5.0
+
+Five nodes on a disk, with default mounts, so with the kernel cache. pjdfstest and fsx shared one cluster, so pjdfstest also ran during the kills. fsx ran as an ordinary user on three mounts of an export, with
+the defaults instead of `-c 5`. Every `fsck` was clean. fsstress was not repeated.
+
+| Commit | pjdfstest | fsx | Kills |
+|---|---|---|---|
+| d8f95ada | 8,798 of 8,798 | Nine instances for 4 minutes, because that build of fsx lacked `-U`: 287,111 operations | 51 |
+| d8f95ada | 8,798 of 8,798 | Ten for 2.5 minutes: 152,277 operations | 15 |
+| 3c0d4862 | 8,798 of 8,798 | Ten for 2 minutes: 340,632 operations | 27 |
+
+No instance had a mismatch.

@@ -25,7 +25,7 @@ The table counts the failing seeds among 28, with the workloads and faults that 
 | `metadata.resolve_before_commit` | 1 | A call never returns |
 | `metadata.rmdir_skips_emptiness_check` | 3 | `fsck` findings |
 | `metadata.skip_ancestor_intent` | 25 | Directory moves not linearizable |
-| `metadata.split_forgets_records` | 1 | Directory moves not linearizable |
+| `metadata.split_forgets_records` | 1 | Directory moves not linearizable. That was luck: after unrelated changes, none of 400 seeds lost a reply just before a split. With the fault `lose_replies_during_split`, 5 of 30 seeds fail. |
 | `raft.acknowledge_before_sync` | 4 | Appends not linearizable |
 | `raft.commit_without_majority` | 21 | Raft's check that a committed entry never changes |
 | `raft.skip_read_index` | 4 | Namespace not linearizable |

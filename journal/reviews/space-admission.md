@@ -29,7 +29,7 @@ Each has a case in `FullDiskTest` that failed before it.
 
 The write limit does not cover them. In the simulation, a disk with 4.7 MiB left got 4.5 MiB of rows within 0.4 s. They may also explain the last row above.
 A recipient that flushes and awaits a measurement after each sixteenth of its available space was built, and not kept: `ShardTransferThatDoesNotFitLeavesTheReserve` failed
-with it too, and 1 of 25 seeds still exhausted a disk. The reason was not established.
+with it too, and 1 of 25 seeds still exhausted a disk. The reason was [found later](../bugs/space/full-voter-exhausts-its-disk.md).
 
 ## Simulation
 

@@ -117,6 +117,13 @@ class Diagnosis {
           describe_space_remedy(
               "remove other programs' files from the disk, add nodes with 'reelfs node add'"));
     }
+    if (answer->health.is_demoted) {
+      get_problem(Health::kHealthy,
+                  fmt::format("{} is demoted, because {}", describe_node(node.id),
+                              describe_demotion_cause(answer->health.cause)),
+                  "check the machine's CPU load, swapping, network and log; its leaderships and "
+                  "mounts return by themselves");
+    }
     if (const std::chrono::duration<double> error = answer->clock_error; error != 0s) {
       get_problem(Health::kHealthy,
                   fmt::format("the clock of {} is {:.1f} s {} the median of the nodes",
@@ -212,6 +219,23 @@ class Diagnosis {
     get_problem(Health::kHealthy,
                 "a forced recovery is unfinished, so removed files keep their space",
                 "repeat 'reelfs recover', or run 'reelfs fsck --repair'");
+  }
+
+  void examine_quotas() {
+    constexpr size_t kMaximumNamedQuotaCount = 5;
+    size_t count = 0;
+    for (const Quota& quota : map_.quotas) {
+      if (quota.level == QuotaLevel::kWithinLimits || ++count > kMaximumNamedQuotaCount) continue;
+      get_problem(
+          Health::kHealthy,
+          fmt::format("the quota of {:?} {}", quota.path, describe_quota_level(quota.level)),
+          "remove files, or raise the limit; 'reelfs quota list' shows every quota");
+    }
+    if (map_.feature_version < kFeatureVersion4 || map_.has_complete_usage()) return;
+    if (map_.awaits_link_repair) return;
+    get_problem(Health::kHealthy,
+                "the cluster is counting its files, so 'reelfs du' and quotas do not work yet",
+                "wait; every shard needs a leader");
   }
 
   void examine_merges() {
@@ -452,6 +476,7 @@ std::vector<Problem> diagnose_problems(const ClusterStatus& status) {
     diagnosis.examine_divergent_replica(replica);
   diagnosis.examine_feature_version();
   diagnosis.examine_recovery();
+  diagnosis.examine_quotas();
   diagnosis.examine_merges();
   diagnosis.examine_disk_latencies();
   return diagnosis.take_problems();

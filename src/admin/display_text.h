@@ -39,6 +39,18 @@ inline std::string format_byte_count(uint64_t byte_count) {
   return fmt::format("{:.{}f} {}", value, unit_index == 0 ? 0 : 1, kUnits[unit_index]);
 }
 
+// The largest first.
+inline constexpr std::array<std::pair<std::string_view, Duration>, 4> kDurationUnits = {
+    {{"d", std::chrono::days(1)}, {"h", std::chrono::hours(1)}, {"m", 1min}, {"s", 1s}}};
+
+// Rounds down to the largest unit of which `duration` has at least two.
+inline std::string format_coarse_duration(Duration duration) {
+  for (const auto& [name, unit] : kDurationUnits) {
+    if (duration >= 2 * unit) return fmt::format("{}{}", duration / unit, name);
+  }
+  return fmt::format("{}s", duration / 1s);
+}
+
 inline std::string_view get_node_state_name(NodeState state) {
   constexpr std::array<std::string_view, 4> kNames = {"active", "draining", "dead", "removed"};
   const auto index = static_cast<size_t>(state);

@@ -15,18 +15,12 @@ namespace {
 Task<Result<InodeId>> resolve_export_root(ClusterConnection& connection, std::string path) {
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> names, split_export_path(path));
   GatewayCaller caller(connection);
-  InodeId directory = kRootInode;
-  for (const std::string& name : names) {
-    Result<Attributes> found =
-        co_await caller.call_gateway(LookupRequest{.entry = {directory, name}});
-    if (found && found->type != FileType::kDirectory) found = make_error(ErrorCode::kNotDirectory);
-    if (!found) {
-      co_return make_error(found.error().code, "cannot export {}: \"{}\": {}", path, name,
-                           describe_error(found.error()));
-    }
-    directory = found->inode;
+  const Result<InodeId> directory = co_await caller.resolve_directory(names);
+  if (!directory) {
+    co_return make_error(directory.error().code, "cannot export {}: {}", path,
+                         describe_error(directory.error()));
   }
-  if (is_snapshot_directory(directory)) {
+  if (is_snapshot_directory(*directory)) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "cannot export {}; export one of its snapshots, or its parent", path);
   }

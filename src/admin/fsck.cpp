@@ -35,6 +35,7 @@ Task<> check_metadata(fsck::Context& context) {
   co_await run_check(context, "transactions", fsck::check_intents);
   co_await run_check(context, "tree", fsck::check_tree);
   co_await run_check(context, "blocks", fsck::check_blocks);
+  co_await run_check(context, "usage", fsck::check_usage);
   co_await run_check(context, "sessions", fsck::check_sessions);
   co_await run_check(context, "snapshots", check_snapshots);
   co_await run_check(context, "replicas", fsck::check_replicas);
@@ -87,6 +88,7 @@ std::string_view get_damage_name(DamageKind kind) {
                                  "wrong_partition_permissions",
                                  "misplaced_entry",
                                  "wrong_blocks",
+                                 "wrong_usage",
                                  "unpurged_session",
                                  "unresolved_intent",
                                  "divergent_replica",

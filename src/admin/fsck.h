@@ -25,6 +25,7 @@ enum class DamageKind : uint8_t {
   kWrongPartitionPermissions,
   kMisplacedEntry,
   kWrongBlocks,
+  kWrongUsage,
   kUnpurgedSession,
   kUnresolvedIntent,
   kDivergentReplica,

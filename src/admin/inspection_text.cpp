@@ -70,6 +70,7 @@ std::string get_operation_name(MethodId method) {
       {TestLockRequest::kMethod, "test_lock"},
       {CreateSessionRequest::kMethod, "create_session"},
       {KeepAliveRequest::kMethod, "keep_alive"},
+      {AdoptSessionRequest::kMethod, "adopt_session"},
       {CloseSessionRequest::kMethod, "close_session"},
       {ListNodesRequest::kMethod, "list_nodes"},
       {rpc::kProbeMethod, "probe"},

@@ -6,6 +6,7 @@
 #include "admin/fsck.h"
 #include "admin/inspection.h"
 #include "admin/status.h"
+#include "admin/usage.h"
 #include "controller/placement/voter_count.h"
 
 namespace reelfs::admin {
@@ -97,6 +98,32 @@ ReportJson convert_shard(const ShardHealth& shard) {
           {"byte_count", shard.byte_count}};
 }
 
+ReportJson convert_directory_usage(const DirectoryUsage& directory) {
+  ReportJson json = {{"path", directory.path}};
+  if (directory.usage) {
+    json.update({{"bytes", directory.usage->bytes},
+                 {"file_count", directory.usage->file_count},
+                 {"directory_count", directory.usage->directory_count}});
+  } else {
+    json["error"] = describe_error(directory.usage.error());
+  }
+  if (const std::optional<Quota>& quota = directory.quota) {
+    json["quota"] = {
+        {"byte_limit", quota->byte_limit ? ReportJson(*quota->byte_limit) : ReportJson()},
+        {"entry_limit", quota->entry_limit ? ReportJson(*quota->entry_limit) : ReportJson()},
+        {"used_share", directory.get_used_share()},
+        {"state", get_quota_state_name(directory)}};
+  }
+  return json;
+}
+
+ReportJson convert_directory_usages(const std::vector<DirectoryUsage>& directories) {
+  ReportJson json = ReportJson::array();
+  for (const DirectoryUsage& directory : directories)
+    json.push_back(convert_directory_usage(directory));
+  return json;
+}
+
 double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
@@ -170,6 +197,12 @@ std::string format_status_json(const ClusterStatus& status) {
                      {"is_capacity_known", status.is_capacity_known()},
                      {"total_bytes", status.capacity.total_bytes},
                      {"available_bytes", status.capacity.available_bytes},
+                     {"trash",
+                      {{"retention_seconds", status.map->trash_retention / 1s},
+                       {"is_under_pressure", status.trash.is_under_pressure},
+                       {"file_count", status.trash.file_count},
+                       {"directory_count", status.trash.directory_count},
+                       {"bytes", status.trash.stored_bytes}}},
                      {"scrub", convert_scrub(status.find_oldest_scrub())},
                      {"controller", convert_shard(status.shards.back())}};
   for (const Problem& problem : status.problems) {
@@ -216,6 +249,17 @@ std::string format_locks_json(const std::vector<LockSummary>& locks) {
                     {"last_byte", lock.last_byte}});
   }
   return format_json_line(std::move(json));
+}
+
+std::string format_directory_usage_json(const DirectoryUsage& directory) {
+  return format_json_line(convert_directory_usage(directory));
+}
+
+std::string format_usage_report_json(const UsageReport& report) {
+  return format_json_line(
+      {{"is_complete", report.is_complete},
+       {"largest_directories", convert_directory_usages(report.largest_directories)},
+       {"quotas", convert_directory_usages(report.quotas)}});
 }
 
 std::string format_activity_json(const ClusterActivity& activity) {

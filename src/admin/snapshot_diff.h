@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -18,9 +19,13 @@ struct SnapshotDiff {
   uint64_t listed_directory_count = 0;
 };
 
-// Lists only the changed directories and their ancestors, unless a listed file has a link outside
-// those and the directory in which it was created, or a parent pointer is wrong. It then lists all.
+using PathVisitor = std::function<Status(const std::string&)>;
+
+// Lists only the changed directories, those with a link of a changed file, and their ancestors. It
+// lists all if a parent pointer is wrong, or a file does not record the directories of its links.
+// If set, `visit_changed_path` gets each path when it is found, and changed_paths stays empty.
 Task<Result<SnapshotDiff>> compare_snapshots(ClusterConnection& connection,
-                                             std::string earlier_name, std::string later_name);
+                                             std::string earlier_name, std::string later_name,
+                                             PathVisitor visit_changed_path = {});
 
 }  // namespace reelfs::admin

@@ -5,6 +5,7 @@
 
 #include "admin/diagnosis.h"
 #include "admin/snapshots.h"
+#include "admin/trash.h"
 #include "controller/placement/observation.h"
 #include "raft/quorum.h"
 #include "runtime/concurrency_limit.h"
@@ -301,6 +302,7 @@ Task<ClusterStatus> collect_status(ClusterConnection& connection) {
   auto divergent_replicas = co_await fetch_divergent_replicas(connection, nodes);
   ClusterStatus status = evaluate_status(std::move(map), std::move(nodes), degraded_groups,
                                          std::move(divergent_replicas));
+  status.trash = co_await collect_trash_status(connection, status);
   const WallTime now = connection.get_router().get_endpoint().get_clock().get_time();
   for (const std::string& name : list_overdue_snapshots(status.map->snapshot_catalog, now)) {
     status.problems.push_back(

@@ -61,6 +61,15 @@ struct ChunkGroupHealth {
   uint64_t member_bytes = 0;
 };
 
+// Of the shards that answer.
+struct TrashStatus {
+  uint64_t file_count = 0;
+  uint64_t directory_count = 0;
+  uint64_t stored_bytes = 0;
+  // True while files expire early, because space is short.
+  bool is_under_pressure = false;
+};
+
 struct ClusterStatus {
   Health health = Health::kHealthy;
   // The most severe first.
@@ -74,6 +83,7 @@ struct ClusterStatus {
   std::vector<server::DivergentReplica> divergent_replicas;
   // Of the nodes that answer.
   controller::ClusterCapacity capacity;
+  TrashStatus trash;
 
   // False while `capacity` assumes fewer copies than the cluster stores.
   [[nodiscard]] bool is_capacity_known() const;

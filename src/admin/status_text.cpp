@@ -85,6 +85,16 @@ std::string format_capacity_summary(const ClusterStatus& status) {
                      format_byte_count(status.capacity.total_bytes));
 }
 
+std::string format_trash_summary(const ClusterStatus& status) {
+  const Duration retention = status.map->trash_retention;
+  if (retention == Duration()) return "off";
+  const TrashStatus& trash = status.trash;
+  return fmt::format(
+      "{} in {} files, kept for {}{}", format_byte_count(trash.stored_bytes), trash.file_count,
+      format_coarse_duration(retention),
+      trash.is_under_pressure ? "; the oldest expire early, because space is short" : "");
+}
+
 std::string format_summary(const ClusterStatus& status) {
   const ClusterMap& map = *status.map;
   const auto answering_count =
@@ -98,7 +108,8 @@ std::string format_summary(const ClusterStatus& status) {
       "chunk groups: {}\n"
       "scrub:        {}\n"
       "controller:   {}, map version {}\n"
-      "capacity:     {}\n",
+      "capacity:     {}\n"
+      "trash:        {}\n",
       answering_count,
       map.nodes.size() - std::ranges::count(map.nodes, NodeState::kRemoved, &NodeInfo::state),
       format_disk_summary(status),
@@ -110,7 +121,7 @@ std::string format_summary(const ClusterStatus& status) {
           [&](const ShardHealth& shard) { return shard.current_replicas.size() >= voter_count; }),
       voter_count, format_group_summary(status), format_scrub_summary(status),
       controller ? fmt::format("node {}", *controller) : "no leader", map.version,
-      format_capacity_summary(status));
+      format_capacity_summary(status), format_trash_summary(status));
 }
 
 std::string format_node_table(const ClusterStatus& status) {

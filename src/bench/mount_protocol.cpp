@@ -115,9 +115,12 @@ class MountSession final : public ProtocolSession {
 
   Task<Status> rename_entry(const EntryName& source, const EntryName& destination) override {
     const auto rename = [&] {
-      return run_blocking(threads_.worker, [from = get_path(source), to = get_path(destination)] {
-        return rename_path(from, to);
-      });
+      return run_blocking(threads_.worker,
+                          [from = get_path(source), to = get_path(destination)]() -> Status {
+                            RETURN_IF_ERROR(from);
+                            RETURN_IF_ERROR(to);
+                            return rename_path(*from, *to);
+                          });
     };
     CO_RETURN_IF_ERROR(co_await follow_shot<void>(source.directory, rename));
     paths_.rename_entry(source, destination);
@@ -162,7 +165,8 @@ class MountSession final : public ProtocolSession {
  private:
   // Only root can write to the root of a new file system, and an export squashes root.
   Task<Result<InodeId>> create_top_directory(const EntryName& entry) {
-    const auto create = std::bind_front(create_group_directory, get_path(entry));
+    CO_ASSIGN_OR_RETURN(const std::string path, get_path(entry));
+    const auto create = std::bind_front(create_group_directory, path);
     Status status = co_await run_blocking(threads_.setup, create);
     if (has_error(status, ErrorCode::kAccessDenied))
       status = co_await run_blocking(threads_.privileged, create);
@@ -173,9 +177,9 @@ class MountSession final : public ProtocolSession {
   }
 
   // An entry without a name stands for the inode in entry.directory.
-  [[nodiscard]] std::string get_path(const EntryName& entry) const {
-    return mount_point_ + paths_.get_path(entry.directory, moved_shots_) +
-           (entry.name.empty() ? "" : "/") + entry.name;
+  [[nodiscard]] Result<std::string> get_path(const EntryName& entry) const {
+    ASSIGN_OR_RETURN(const std::string directory, paths_.get_path(entry.directory, moved_shots_));
+    return mount_point_ + directory + (entry.name.empty() ? "" : "/") + entry.name;
   }
 
   template <typename T>
@@ -184,7 +188,10 @@ class MountSession final : public ProtocolSession {
     WorkerPool& pool = pending_call_count_++ == 0 ? threads_.worker : threads_.setup;
     const absl::Cleanup finish_call = [this] { --pending_call_count_; };
     const auto call = [&] {
-      return run_blocking(pool, [function, path = get_path(entry)] { return function(path); });
+      return run_blocking(pool, [function, path = get_path(entry)]() -> Result<T> {
+        RETURN_IF_ERROR(path);
+        return function(*path);
+      });
     };
     co_return co_await follow_shot<T>(entry.directory, call);
   }

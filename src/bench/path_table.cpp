@@ -5,6 +5,13 @@
 #include "bench/dataset.h"
 
 namespace reelfs::bench {
+namespace {
+
+auto make_missing_path_error(ErrorCode code, InodeId inode) {
+  return make_error(code, "the workload has no path for inode {}", inode);
+}
+
+}  // namespace
 
 void PathTable::add_dataset(const Dataset& dataset) {
   for (const Node* node : dataset.list_nodes()) add_entry(node->entry, node->info.inode);
@@ -37,15 +44,15 @@ void PathTable::rename_entry(const EntryName& source, const EntryName& destinati
 Result<EntryName> PathTable::find_entry(InodeId inode) const {
   const std::shared_lock lock(mutex_);
   const auto entry = entries_.find(inode);
-  if (entry == entries_.end())
-    return make_error(ErrorCode::kStaleInode, "the workload has no path for inode {}", inode);
+  if (entry == entries_.end()) return make_missing_path_error(ErrorCode::kStaleInode, inode);
   return entry->second;
 }
 
-std::string PathTable::get_path(InodeId inode, const MovedShots& moved_shots) const {
+Result<std::string> PathTable::get_path(InodeId inode, const MovedShots& moved_shots) const {
   const std::shared_lock lock(mutex_);
   std::string path;
   while (inode != kRootInode) {
+    if (!entries_.contains(inode)) return make_missing_path_error(ErrorCode::kUnavailable, inode);
     const EntryName& entry = entries_.at(inode);
     path.insert(0, '/' + entry.name);
     inode = moved_shots.contains(inode) ? alternate_parents_.at(inode) : entry.directory;
@@ -55,7 +62,7 @@ std::string PathTable::get_path(InodeId inode, const MovedShots& moved_shots) co
 
 std::optional<InodeId> PathTable::find_shot(InodeId inode) const {
   const std::shared_lock lock(mutex_);
-  for (; inode != kRootInode; inode = entries_.at(inode).directory) {
+  for (; inode != kRootInode && entries_.contains(inode); inode = entries_.at(inode).directory) {
     if (alternate_parents_.contains(inode)) return inode;
   }
   return std::nullopt;

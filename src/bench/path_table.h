@@ -30,8 +30,9 @@ class PathTable {
 
   // Fails with kStaleInode if `inode` is unknown.
   [[nodiscard]] Result<EntryName> find_entry(InodeId inode) const;
-  // Returns "" for the root, and otherwise a path that starts with a slash.
-  [[nodiscard]] std::string get_path(InodeId inode, const MovedShots& moved_shots) const;
+  // Returns "" for the root, and otherwise a path that starts with a slash. Fails with
+  // kUnavailable if `inode` is unknown, as it is after a failed removal.
+  [[nodiscard]] Result<std::string> get_path(InodeId inode, const MovedShots& moved_shots) const;
   // Returns the shot that is or contains `inode`.
   [[nodiscard]] std::optional<InodeId> find_shot(InodeId inode) const;
 

@@ -7,10 +7,12 @@
 #include <optional>
 #include <vector>
 
+#include "runtime/real/system_limits.h"
+
 namespace reelfs::bench {
 namespace {
 
-constexpr uint64_t kThreadsPerMount = 27;
+constexpr uint64_t kThreadsPerMount = 16;
 
 struct ThreadLimit {
   std::string name;
@@ -22,26 +24,11 @@ struct ThreadLimit {
   }
 };
 
-std::optional<uint64_t> read_number(const std::filesystem::path& path) {
-  uint64_t number = 0;
-  if (std::ifstream(path) >> number) return number;
-  return std::nullopt;
-}
-
-// Lines of /proc/self/cgroup are "ID:CONTROLLERS:/PATH". Version 2 names no controllers.
 void add_cgroup_limits(const std::filesystem::path& system_root, std::vector<ThreadLimit>& limits) {
-  std::ifstream stream(system_root / "proc/self/cgroup");
-  for (std::string id, controllers, path; std::getline(stream, id, ':') &&
-                                          std::getline(stream, controllers, ':') &&
-                                          std::getline(stream, path);) {
-    if (!controllers.empty() && controllers != "pids") continue;
-    std::filesystem::path directory = system_root / "sys/fs/cgroup" / controllers;
-    for (const std::filesystem::path& component : std::filesystem::path(path)) {
-      directory /= component.relative_path();
-      if (const auto maximum = read_number(directory / "pids.max")) {
-        limits.push_back({directory / "pids.max", *maximum,
-                          read_number(directory / "pids.current").value_or(0)});
-      }
+  for (const std::filesystem::path& directory : list_cgroup_directories(system_root, "pids")) {
+    if (const auto maximum = read_number_file(directory / "pids.max")) {
+      limits.push_back({directory / "pids.max", *maximum,
+                        read_number_file(directory / "pids.current").value_or(0)});
     }
   }
 }
@@ -55,7 +42,7 @@ std::vector<ThreadLimit> list_thread_limits(const std::filesystem::path& system_
   std::ifstream load(system_root / "proc/loadavg");
   load.ignore(std::numeric_limits<std::streamsize>::max(), '/') >> thread_count;
   for (const std::string name : {"pid_max", "threads-max"}) {
-    if (const auto maximum = read_number(system_root / "proc/sys/kernel" / name))
+    if (const auto maximum = read_number_file(system_root / "proc/sys/kernel" / name))
       limits.push_back({"kernel." + name, *maximum, thread_count});
   }
   add_cgroup_limits(system_root, limits);

@@ -1,6 +1,7 @@
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
 add_reelfs_module(cli DEPENDS
-  reelfs_admin reelfs_bench reelfs_fuse reelfs_server prometheus-cpp-core PkgConfig::tomlplusplus)
+  reelfs_admin reelfs_bench reelfs_fuse reelfs_server reelfs_transfer
+  prometheus-cpp-core PkgConfig::tomlplusplus)
 target_compile_definitions(reelfs_cli PRIVATE REELFS_VERSION="${PROJECT_VERSION}")
 
 # The status page is compiled in as a string literal.

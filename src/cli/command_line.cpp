@@ -64,6 +64,7 @@ int run_command_line(int argument_count, const char* const* arguments) {
   app.failure_message(format_usage_error);
   add_cluster_command(app);
   add_mount_command(app);
+  add_prepare_suspend_command(app);
   add_status_command(app);
   add_inspection_commands(app);
   add_fsck_command(app);
@@ -73,6 +74,9 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_disk_command(app);
   add_export_command(app);
   add_snapshot_command(app);
+  add_import_command(app);
+  add_usage_commands(app);
+  add_trash_commands(app);
   add_recover_command(app);
   add_init_command(app);
   add_format_command(app);

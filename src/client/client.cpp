@@ -113,14 +113,21 @@ Task<Status> Client::fetch_node_directory(std::optional<Duration> timeout) {
       !directory.leader_indexes.empty()) {
     router_.set_directory(directory);
   }
-  if (upload_size_ == 0) {
-    const auto features = co_await call(own_route_, GetClusterFeaturesRequest(), timeout);
-    if (features) {
-      set_upload_size(features->upload_size);
-      cluster_fingerprint_ = features->fingerprint;
-    }
-  }
+  if (upload_size_ == 0 || !has_acl_support_) co_await fetch_features(timeout);
   co_return Status();
+}
+
+Task<> Client::fetch_features(std::optional<Duration> timeout) {
+  const auto features = co_await call(own_route_, GetClusterFeaturesRequest(), timeout);
+  if (!features) co_return;
+  set_upload_size(features->upload_size);
+  cluster_fingerprint_ = features->fingerprint;
+  has_acl_support_ |= features->has_acls;
+}
+
+Task<bool> Client::confirm_acl_support() {
+  if (!has_acl_support_) co_await fetch_features(/*timeout=*/std::nullopt);
+  co_return has_acl_support_;
 }
 
 Task<> Client::refresh_node_directory() {

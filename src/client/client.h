@@ -55,6 +55,10 @@ class Client {
   [[nodiscard]] NodePool& get_nodes() { return nodes_; }
   // See ClusterFeatures::fingerprint.
   [[nodiscard]] uint32_t get_cluster_fingerprint() const { return cluster_fingerprint_; }
+  // Returns ClusterFeatures::has_acls, and asks a node unless that is known to be true.
+  Task<bool> confirm_acl_support();
+  // True once a node has reported feature version 4.
+  [[nodiscard]] bool may_send_write_times() const { return has_acl_support_; }
   // See ClusterFeatures::upload_size.
   [[nodiscard]] uint32_t get_upload_size() const {
     return upload_size_ != 0 ? upload_size_ : kMaximumTransferSize;
@@ -84,6 +88,7 @@ class Client {
   Task<Status> run_attempts(Route& route, CallTraits traits, std::optional<Duration> timeout,
                             AttemptFunction attempt);
   Task<Status> fetch_node_directory(std::optional<Duration> timeout);
+  Task<> fetch_features(std::optional<Duration> timeout);
   Task<> refresh_node_directory();
 
   ClientOptions options_;
@@ -94,6 +99,8 @@ class Client {
   FailoverState failover_;
   Route own_route_;
   bool has_node_directory_ = false;
+  // After an upgrade it becomes true with the next node directory, or the first ACL in a response.
+  bool has_acl_support_ = false;
   uint32_t cluster_fingerprint_ = 0;
   // 0 until a node has reported it.
   uint32_t upload_size_ = 0;
@@ -119,12 +126,21 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
   if constexpr (ResponseWithAttributes<typename Request::Response>) {
     request.capabilities.accepts_wide_times = true;
   }
+  if constexpr (std::is_same_v<Request, CreateRequest>) {
+    if (!has_acl_support_) request.umasked_bits = 0;
+  }
   router_.count_request();
   CallTraits traits = get_call_traits(request);
+  traits.accesses_file = FileAccess<Request>;
   if (!traits.is_bulk) traits.shard = router_.locate_request(request);
   CO_RETURN_IF_ERROR(co_await run_attempts(route, traits, timeout, attempt));
   if (*final_reply) {
     capabilities_->record_capabilities(**final_reply);
+    if (!has_acl_support_) {
+      visit_response_attributes(**final_reply, [this](const Attributes& attributes) {
+        has_acl_support_ |= attributes.acls.get_entry_count() > 0;
+      });
+    }
     if constexpr (std::is_same_v<Request, CreateRequest>)
       router_.check_prediction(request, **final_reply);
     if constexpr (std::is_same_v<Request, WriteRequest>) router_.record_write(request.inode);

@@ -1,1 +1,1 @@
-add_reelfs_module(controller DEPENDS reelfs_chunk reelfs_protocol reelfs_storage reelfs_topology)
+add_reelfs_module(controller DEPENDS reelfs_metadata reelfs_chunk reelfs_protocol reelfs_storage reelfs_topology)

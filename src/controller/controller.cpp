@@ -43,6 +43,9 @@ Controller::Controller(storage::ReplicaSet& replicas, ShardRouter& router,
   register_handler<SetDiskStateRequest>(PeerRole::kAdministrator);
   register_handler<MergeNodeRequest>(PeerRole::kAdministrator);
   register_handler<ChangeExportsRequest>(PeerRole::kAdministrator);
+  register_handler<ChangeQuotasRequest>(PeerRole::kAdministrator);
+  register_handler<RecountUsageRequest>(PeerRole::kAdministrator);
+  register_handler<SetTrashRetentionRequest>(PeerRole::kAdministrator);
   register_handler<CreateSnapshotRequest>(PeerRole::kAdministrator);
   register_handler<ChangeSnapshotsRequest>(PeerRole::kAdministrator);
   register_handler<AnnounceRecoveryRequest>(PeerRole::kAdministrator);

@@ -88,7 +88,13 @@ Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest reques
   ReportNodeResponse response{{.usage = get_current_usage()},
                               silent_nodes_,
                               disks_.summarize_disks(node, get_loop().get_time())};
-  if (get_map().feature_version >= kFeatureVersion4) response.write_limit = write_limit_;
+  if (get_map().feature_version >= kFeatureVersion4) {
+    response.write_limit = write_limit_;
+    response.trash_pressure = trash_monitor_.get_pressure();
+    response.peer_health = summarize_peer_health(
+        list_health_reports(), node,
+        std::ranges::count(get_map().nodes, NodeState::kActive, &NodeInfo::state));
+  }
   if (version < get_map().version) response.summary.update = get_update(version);
   co_return response;
 }
@@ -177,6 +183,8 @@ Task<> Leader::run_planning() {
   tasks_.spawn_task(watch_latencies());
   tasks_.spawn_task(raise_feature_version());
   tasks_.spawn_task(complete_link_directories());
+  tasks_.spawn_task(usage_monitor_.watch_counts());
+  tasks_.spawn_task(usage_monitor_.watch_quotas());
   tasks_.spawn_task(revoke_outdated_nodes());
   tasks_.spawn_task(watch_for_recovered_map());
   tasks_.spawn_task(run_schedules());
@@ -406,9 +414,21 @@ bool Leader::has_recent_report(const NodeRecord& node) const {
   return node.status && get_loop().get_time() - node.report_time < get_report_lifetime(options_);
 }
 
+std::map<NodeId, NodeHealth> Leader::list_health_reports() const {
+  std::map<NodeId, NodeHealth> reports;
+  for (const NodeRecord& node : nodes_) {
+    if (node.status && has_recent_report(node))
+      reports.emplace_hint(reports.end(), node.status->node, node.status->health);
+  }
+  return reports;
+}
+
 Observation Leader::observe_cluster() const {
   Observation observation{.balanced_rates = balanced_rates_.get_rates(),
                           .slow_nodes = slow_nodes_.list_slow_nodes()};
+  for (const auto& [node, health] : list_health_reports()) {
+    if (health.is_demoted) observation.slow_nodes.insert(node);
+  }
   for (const NodeRecord& node : nodes_) {
     const Duration silence = get_loop().get_time() - node.report_time;
     if (has_recent_report(node) && reachability_detector_.is_unreachable(node.status->node)) {
@@ -440,6 +460,8 @@ void Leader::summarize_usage() {
   returning_space_.record_targets(get_map(), targets, get_loop().get_time());
   write_limit_ = compute_write_limit(get_map(), returning_space_.add_absent_disks(targets),
                                      observation.list_statuses());
+  trash_monitor_.update_pressure(get_map(), targets, observation, write_limit_,
+                                 get_loop().get_time());
   const ClusterCapacity capacity = compute_capacity(get_map(), targets);
   if (capacity.total_bytes == 0) return;
   FileSystemUsage usage{capacity.total_bytes, capacity.available_bytes};

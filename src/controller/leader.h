@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "controller/capacity/returning_space.h"
+#include "controller/capacity/trash_monitor.h"
 #include "controller/commands/snapshot_coordinator.h"
 #include "controller/health/disk_states.h"
 #include "controller/health/silent_nodes.h"
@@ -19,6 +20,7 @@
 #include "controller/placement/handover_monitor.h"
 #include "controller/placement/observation.h"
 #include "controller/requests.h"
+#include "controller/usage_monitor.h"
 #include "runtime/semaphore.h"
 #include "storage/leadership.h"
 #include "topology/shard_router.h"
@@ -46,6 +48,9 @@ class Leader {
   Task<Result<rpc::Empty>> handle_request(SetDiskStateRequest request);
   Task<Result<rpc::Empty>> handle_request(MergeNodeRequest request);
   Task<Result<MapVersion>> handle_request(ChangeExportsRequest request);
+  Task<Result<MapVersion>> handle_request(ChangeQuotasRequest request);
+  Task<Result<MapVersion>> handle_request(RecountUsageRequest request);
+  Task<Result<MapVersion>> handle_request(SetTrashRetentionRequest request);
   Task<Result<MapVersion>> handle_request(CreateSnapshotRequest request);
   Task<Result<MapVersion>> handle_request(ChangeSnapshotsRequest request);
   Task<Result<MapVersion>> handle_request(AnnounceRecoveryRequest request);
@@ -115,6 +120,7 @@ class Leader {
   [[nodiscard]] bool has_recent_report(const NodeRecord& node) const;
   [[nodiscard]] bool has_awaited_node_reports() const;
   [[nodiscard]] Observation observe_cluster() const;
+  [[nodiscard]] std::map<NodeId, NodeHealth> list_health_reports() const;
   void summarize_usage();
   // Returns nothing instead of 0 available bytes while the report of a full node is overdue.
   [[nodiscard]] std::optional<FileSystemUsage> get_current_usage() const;
@@ -152,6 +158,7 @@ class Leader {
   std::vector<NodeId> silent_nodes_;
   uint64_t silent_nodes_version_ = 0;
   ReturningSpace returning_space_;
+  TrashMonitor trash_monitor_{router_.get_trash_pressure(), get_loop().get_time()};
   WriteLimit write_limit_ = router_.get_write_limit();
   std::optional<FileSystemUsage> usage_;
   // The nodes that usage_ counts with 0 available bytes.
@@ -163,6 +170,8 @@ class Leader {
   SnapshotCoordinator snapshots_{router_, std::bind_front(&Leader::get_map, this),
                                  std::bind_front(&Leader::run_command, this),
                                  std::bind_front(&Leader::find_command_outcome, this)};
+  UsageMonitor usage_monitor_{router_, std::bind_front(&Leader::get_map, this),
+                              std::bind_front(&Leader::change_map, this)};
   TaskScope tasks_;
 };
 

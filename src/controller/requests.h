@@ -29,6 +29,10 @@ struct ReportNodeResponse {
   DiskSummary disks;
   // See compute_write_limit. It is unlimited before feature version 4.
   WriteLimit write_limit;
+  // From feature version 4.
+  PeerHealth peer_health;
+  // From feature version 4.
+  TrashPressure trash_pressure;
 };
 
 struct NodeReport {
@@ -168,6 +172,34 @@ struct ChangeExportsRequest {
   // Every export of this path is removed.
   std::optional<std::string> removed_path;
   CommandId command;
+};
+
+// From an administrator to the controller shard. From feature version 4.
+struct ChangeQuotasRequest {
+  static constexpr MethodId kMethod{735};
+  using Response = MapVersion;
+
+  std::vector<InodeId> removed_directories;
+  // Replaces the quota of its directory. Its level is ignored.
+  std::optional<Quota> added;
+  CommandId command;
+};
+
+// From an administrator to the controller shard. From feature version 4.
+struct SetTrashRetentionRequest {
+  static constexpr MethodId kMethod{762};
+  using Response = MapVersion;
+
+  Duration retention{};
+  CommandId command;
+};
+
+// Raises ClusterMap::usage_generation if it is `generation`. From feature version 4.
+struct RecountUsageRequest {
+  static constexpr MethodId kMethod{736};
+  using Response = MapVersion;
+
+  uint64_t generation = 0;
 };
 
 // Precedes the forced recovery of metadata shards, each of which it permits once. Changes

@@ -47,9 +47,7 @@ void detach_from_caller() {
 }
 
 [[noreturn]] void run_daemon(const DaemonFunction& function, FileDescriptor pipe) {
-  // LOG_NDELAY opens the socket now, so that a shortage of descriptors can be logged too.
-  spdlog::default_logger()->sinks().push_back(std::make_shared<spdlog::sinks::syslog_sink_mt>(
-      "reelfs", LOG_PID | LOG_NDELAY, LOG_DAEMON, /*enable_formatting=*/false));
+  add_syslog_sink();
   const Status status = function([&pipe] {
     detach_from_caller();
     send_status(std::move(pipe), Status());
@@ -63,6 +61,12 @@ void detach_from_caller() {
 }
 
 }  // namespace
+
+void add_syslog_sink() {
+  // LOG_NDELAY opens the socket now, so that a shortage of descriptors can be logged too.
+  spdlog::default_logger()->sinks().push_back(std::make_shared<spdlog::sinks::syslog_sink_mt>(
+      "reelfs", LOG_PID | LOG_NDELAY, LOG_DAEMON, /*enable_formatting=*/false));
+}
 
 Status start_daemon(const DaemonFunction& function) {
   std::array<int, 2> descriptors{};

@@ -13,4 +13,7 @@ using DaemonFunction = std::function<Status(const std::function<void()>& report_
 // error with which it failed before. The caller must have only one thread.
 Status start_daemon(const DaemonFunction& function);
 
+// Makes the default logger also write to syslog.
+void add_syslog_sink();
+
 }  // namespace reelfs::fuse

@@ -1,7 +1,6 @@
 #include "fuse/mount.h"
 
 #include <fcntl.h>
-#include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -10,12 +9,14 @@
 #include <fstream>
 
 #include "fuse/daemon.h"
-#include "fuse/kernel/connection_watchdog.h"
 #include "fuse/mount_point.h"
 #include "fuse/nodes/node_eviction.h"
 #include "fuse/operations/dispatch.h"
 #include "fuse/operations/write_operations.h"
 #include "fuse/permissions/read_only_export.h"
+#include "fuse/restart/foreground_link.h"
+#include "fuse/restart/handover.h"
+#include "fuse/restart/restart_request.h"
 #include "fuse/session_recovery.h"
 #include "runtime/future.h"
 #include "runtime/real/blocked_signals.h"
@@ -34,7 +35,7 @@ void negotiate_features(void* /*user_data*/, fuse_conn_info* connection) {
   const unsigned features = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_POSIX_LOCKS |
                             FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS |
                             FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_CACHE_SYMLINKS |
-                            FUSE_CAP_EXPORT_SUPPORT;
+                            FUSE_CAP_EXPORT_SUPPORT | FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
   connection->want = features & connection->capable;
   connection->max_write = std::min(connection->max_write, kMaximumTransferSize);
   connection->max_background = get_background_request_limit();
@@ -52,7 +53,9 @@ fuse_lowlevel_ops build_operation_table() {
   return operations;
 }
 
-Task<Status> start_serving(MountState& state, pthread_t main_thread) {
+void stop_daemon() { kill(getpid(), SIGHUP); }
+
+Task<Status> start_serving(MountState& state) {
   const auto session = co_await state.sessions.obtain_session(state.options.connect_timeout);
   if (!session) {
     co_return make_error(session.error().code, "cannot start a session in the cluster: {}",
@@ -64,12 +67,10 @@ Task<Status> start_serving(MountState& state, pthread_t main_thread) {
   std::vector<std::string> flags = state.options.kernel_flags;
   if (has_error(write_access, ErrorCode::kReadOnly)) {
     state.is_read_only_by_export = std::ranges::count(flags, "ro") == 0;
-    if (state.is_read_only_by_export)
-      state.requests.spawn_task(remount_when_export_is_writable(state));
     flags.emplace_back("ro");
   }
   co_return state.kernel.mount_device(state.options.mount_point, flags, build_operation_table(),
-                                      [main_thread] { pthread_kill(main_thread, SIGHUP); });
+                                      stop_daemon);
 }
 
 Task<> close_and_report(std::shared_ptr<client::Session> session, Future<Status> outcome) {
@@ -92,7 +93,9 @@ Task<Status> stop_serving(MountState& state) {
   if (auto session = state.sessions.find_current_session()) {
     status = co_await close_with_timeout(std::move(session));
   }
+  state.monitors.cancel_tasks();
   state.requests.cancel_tasks();
+  co_await state.kernel_cache.stop_fills();
   co_await state.kernel.wait_for_workers();
   co_return status;
 }
@@ -110,45 +113,101 @@ Result<dev_t> read_device_number(const std::string& mount_point) {
   return root.st_dev;
 }
 
-Status serve_mount(const MountOptions& options, const ProcessFactory& create_process,
-                   const std::function<void()>& report_ready) {
-  const BlockedSignals stop_signals{SIGTERM, SIGINT, SIGHUP};
+void start_background_work(MountState& state) {
+  state.supervisor.set_abort_enabled(true);
+  state.kernel_cache.enable_fills();
+  state.monitors.spawn_task(recover_handles_after_expiries(state));
+  state.monitors.spawn_task(evict_nodes_periodically(state, state.device));
+  state.monitors.spawn_task(state.move_watcher.renew_lease_periodically());
+  if (state.is_read_only_by_export)
+    state.monitors.spawn_task(remount_when_export_is_writable(state));
+}
+
+Status start_new_mount(EventLoop& loop, MountState& state) {
+  RETURN_IF_ERROR(run_task_on_loop(loop, start_serving(state)));
+  const std::string& mount_point = state.options.mount_point;
+  RETURN_IF_ERROR(state.kernel.attach_mount(mount_point));
+  const Result<dev_t> device = read_device_number(mount_point);
+  if (!device) {
+    spdlog::warn("if this daemon is killed, calls on its mount can block until umount -f: {}",
+                 describe_error(device.error()));
+    return {};
+  }
+  raise_kernel_read_ahead(*device);
+  if (state.is_read_only_by_export) clear_read_only_mount_flag(mount_point);
+  run_on_loop(loop, [&] {
+    state.device = *device;
+    state.supervisor.start_process(state.kernel.get_descriptor(), *device);
+    start_background_work(state);
+  });
+  run_task_on_loop(loop, state.kernel_cache.start_fills());
+  return {};
+}
+
+Task<> resume_serving(MountState& state, const HandoverOffer& offer) {
+  start_background_work(state);
+  co_await resume_requests(state, offer);
+}
+
+Status stop_mount(EventLoop& loop, MountState& state) {
+  Status status = run_task_on_loop(loop, stop_serving(state));
+  // After umount -l or a move, the path can lead to another mount. After an unmount, its lookup
+  // would make autofs mount it again.
+  if (state.device != 0 && !state.kernel.has_ended() &&
+      find_device_number(AT_FDCWD, state.options.mount_point) != state.device)
+    run_on_loop(loop, [&] { state.kernel.disown_mount_point(); });
+  return status;
+}
+
+// Otherwise the changes of other clients would wait for the end of the lease.
+Task<> stop_replaced_daemon(MountState& state) {
+  co_await state.sessions.release_leases();
+  co_await state.kernel_cache.stop_fills();
+}
+
+enum class DaemonEnd : uint8_t { kStopped, kReplaced };
+
+// `start_mount` makes the state serve requests.
+Result<DaemonEnd> serve_mount(const MountOptions& options, const ProcessFactory& create_process,
+                              const BlockedSignals& signals, ForegroundLink& link,
+                              absl::FunctionRef<Status(EventLoop&, MountState&)> start_mount) {
   ASSIGN_OR_RETURN(const std::unique_ptr<RealProcess> process, create_process());
   EventLoop& loop = process->create_loop("mount");
   std::unique_ptr<MountState> state =
       run_on_loop(loop, [&] { return std::make_unique<MountState>(options, *process); });
-
-  const Status start_status = run_task_on_loop(loop, start_serving(*state, pthread_self()));
-  const Result<dev_t> device =
-      start_status.and_then([&] { return read_device_number(options.mount_point); });
-  if (device) {
-    raise_kernel_read_ahead(*device);
-    if (state->is_read_only_by_export) clear_read_only_mount_flag(options.mount_point);
-    run_on_loop(loop, [&] {
-      state->device = *device;
-      state->requests.spawn_task(recover_handles_after_expiries(*state));
-      state->requests.spawn_task(evict_nodes_periodically(*state, *device));
-      state->requests.spawn_task(state->move_watcher.renew_lease_periodically());
-    });
+  Status status = start_mount(loop, *state);
+  run_on_loop(loop, [&] { link.start_watching(stop_daemon); });
+  bool is_replaced = false;
+  while (status && !is_replaced && signals.wait_for_signal() == kRestartSignal)
+    is_replaced = replace_daemon(loop, *state, link.get_daemon_descriptor());
+  if (is_replaced) {
+    run_task_on_loop(loop, stop_replaced_daemon(*state));
+  } else if (Status stop_status = stop_mount(loop, *state); status) {
+    status = std::move(stop_status);
   }
-  if (start_status) {
-    const auto watchdog = device.and_then(ConnectionWatchdog::start_watchdog);
-    if (!watchdog) {
-      spdlog::warn("if this daemon is killed, calls on {} can block until umount -f: {}",
-                   options.mount_point, describe_error(watchdog.error()));
-    }
-    report_ready();
-    stop_signals.wait_for_signal();
-  }
-  const Status stop_status = run_task_on_loop(loop, stop_serving(*state));
-  // After umount -l or a move, the path can lead to another mount. After an unmount, its lookup
-  // would make autofs mount it again.
-  if (device && !state->kernel.has_ended() &&
-      find_device_number(AT_FDCWD, options.mount_point) != *device)
-    run_on_loop(loop, [&] { state->kernel.disown_mount_point(); });
-  run_on_loop(loop, [&] { state.reset(); });
+  run_on_loop(loop, [&] {
+    link.stop_watching();
+    state.reset();
+  });
   process->stop_threads();
-  return start_status ? stop_status : start_status;
+  RETURN_IF_ERROR(status);
+  return is_replaced ? DaemonEnd::kReplaced : DaemonEnd::kStopped;
+}
+
+Status serve_new_mount(const MountOptions& options, const ProcessFactory& create_process,
+                       const std::function<void()>& report_ready) {
+  const BlockedSignals signals = block_daemon_signals();
+  ForegroundLink link;
+  if (options.runs_in_foreground) RETURN_IF_ERROR(link.create_channel());
+  const auto start_mount = [&](EventLoop& loop, MountState& state) {
+    Status status = start_new_mount(loop, state);
+    if (status) report_ready();
+    return status;
+  };
+  ASSIGN_OR_RETURN(const DaemonEnd end,
+                   serve_mount(options, create_process, signals, link, start_mount));
+  if (end == DaemonEnd::kStopped || !options.runs_in_foreground) return {};
+  return link.wait_for_last_daemon(signals);
 }
 
 }  // namespace
@@ -156,10 +215,33 @@ Status serve_mount(const MountOptions& options, const ProcessFactory& create_pro
 Status run_mount(const MountOptions& options, const ProcessFactory& create_process) {
   MountOptions resolved_options = options;
   ASSIGN_OR_RETURN(resolved_options.mount_point, prepare_mount_point(options.mount_point));
-  if (options.runs_in_foreground) return serve_mount(resolved_options, create_process, [] {});
+  if (options.runs_in_foreground) return serve_new_mount(resolved_options, create_process, [] {});
   return start_daemon([&](const std::function<void()>& report_ready) {
-    return serve_mount(resolved_options, create_process, report_ready);
+    return serve_new_mount(resolved_options, create_process, report_ready);
   });
+}
+
+Status resume_mount(const MountOptions& options, const ProcessFactory& create_process,
+                    Predecessor& predecessor) {
+  if (!options.runs_in_foreground) add_syslog_sink();
+  ForegroundLink link(FileDescriptor(predecessor.offer.foreground_descriptor));
+  bool has_mount = false;
+  const auto start_mount = [&](EventLoop& loop, MountState& state) {
+    take_over_mount(loop, state, predecessor, build_operation_table(), stop_daemon);
+    has_mount = true;
+    run_task_on_loop(loop, resume_serving(state, predecessor.offer));
+    return Status();
+  };
+  const Result<DaemonEnd> end =
+      serve_mount(options, create_process, block_daemon_signals(), link, start_mount);
+  Status status = end ? Status() : make_error(end.error());
+  if (!has_mount || end == DaemonEnd::kReplaced) return status;
+  if (options.runs_in_foreground) {
+    link.send_result(status);
+  } else if (!status) {
+    spdlog::error("{}", describe_error(status.error()));
+  }
+  return {};
 }
 
 }  // namespace reelfs::fuse

@@ -36,12 +36,7 @@ bool run_in_child_process(const std::function<bool()>& function) {
 bool is_reelfs_mount_point(const std::filesystem::path& path) {
   const std::optional<dev_t> device = find_device_number(AT_FDCWD, path);
   if (!device || device == find_device_number(AT_FDCWD, path.parent_path())) return false;
-  const std::string device_field = fmt::format(" {}:{} /", major(*device), minor(*device));
-  std::ifstream mount_table("/proc/self/mountinfo");
-  for (std::string line; std::getline(mount_table, line);) {
-    if (absl::StrContains(line, device_field)) return absl::StrContains(line, " - fuse.reelfs ");
-  }
-  return false;
+  return absl::StrContains(find_mount_table_line(*device).value_or(""), " - fuse.reelfs ");
 }
 
 // A live daemon does not answer while it is stopped, or while its cluster is unreachable.
@@ -54,14 +49,23 @@ bool has_daemon_ended(const std::filesystem::path& path) {
   });
 }
 
-bool detach_mount(const std::filesystem::path& path) {
+}  // namespace
+
+bool detach_mount(const std::string& path) {
   return umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) == 0 || run_in_child_process([&] {
            return execlp("fusermount3", "fusermount3", "-u", "-z", "--", path.c_str(), nullptr) ==
                   0;
          });
 }
 
-}  // namespace
+std::optional<std::string> find_mount_table_line(dev_t device) {
+  const std::string device_field = fmt::format(" {}:{} /", major(device), minor(device));
+  std::ifstream mount_table("/proc/self/mountinfo");
+  for (std::string line; std::getline(mount_table, line);) {
+    if (absl::StrContains(line, device_field)) return line;
+  }
+  return std::nullopt;
+}
 
 Result<std::string> prepare_mount_point(const std::string& mount_point) {
   // With a final slash, the resolution would need an answer of the daemon.

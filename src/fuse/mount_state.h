@@ -13,6 +13,8 @@
 #include "fuse/kernel/background_requests.h"
 #include "fuse/kernel/file_notifier.h"
 #include "fuse/kernel/kernel_connection.h"
+#include "fuse/kernel/supervisor.h"
+#include "fuse/kernel_cache/kernel_cache.h"
 #include "fuse/locks/lost_lock_fence.h"
 #include "fuse/locks/open_file_synchronizer.h"
 #include "fuse/mount.h"
@@ -25,6 +27,7 @@
 #include "fuse/relocation/move_watcher.h"
 #include "fuse/relocation/parent_verifier.h"
 #include "fuse/relocation/placeholder_table.h"
+#include "fuse/restart/request_gate.h"
 #include "fuse/session_provider.h"
 
 namespace reelfs::fuse {
@@ -43,9 +46,13 @@ struct FileHandle {
   pid_t opening_thread_id = 0;
   // The opener of a handle that can be mapped for writing, or 0 if /proc does not show it.
   std::optional<pid_t> mapping_process_id;
-  // For select_possibly_leased_nodes.
+  // Of a write-back whose failure no unlock of that process has returned yet.
+  std::optional<ErrorCode> write_back_error;
+  // For select_leased_nodes.
   std::optional<int> opener_descriptor;
   int failed_lease_probe_count = 0;
+
+  void transfer_state(auto& archive);
 };
 
 struct DirectoryHandle {
@@ -54,6 +61,8 @@ struct DirectoryHandle {
   client::DirectoryReader reader;
   // Of the last entry that the kernel has received.
   DirectoryCookie last_cookie;
+
+  void transfer_state(auto& archive);
 };
 
 // The open handles of one kind. The kernel releases a handle after its last request has a reply.
@@ -78,6 +87,9 @@ class HandleTable {
   std::unique_ptr<Handle> take_handle(HandleId id) {
     return std::move(handles_.extract(id).mapped());
   }
+
+  // `create_handle` returns an object into which a handle can be loaded.
+  void transfer_handles(auto& archive, const auto& create_handle);
 
  private:
   absl::flat_hash_map<HandleId, std::unique_ptr<Handle>> handles_;
@@ -105,6 +117,8 @@ struct MountState {
   client::Client client;
   SessionProvider sessions;
   KernelConnection kernel;
+  Supervisor supervisor;
+  RequestGate request_gate{kernel};
   NodeTable nodes;
   FileNotifier file_notifier;
   // For the reads of /proc that can wait for this mount.
@@ -114,17 +128,19 @@ struct MountState {
   // Part of each handle of name_to_handle_at. Another cluster has the same inode numbers, so it
   // stays random unless the cluster has a fingerprint. It does not change after the mount.
   uint32_t node_generation = static_cast<uint32_t>(get_loop().generate_random());
-  LookupHistory lookups;
+  FillHistory fills{nodes};
+  LookupHistory lookups{nodes, fills};
   DirectoryRelocator relocator{*this};
   ParentVerifier parent_verifier{*this};
   PermissionRefresher permission_refresher{*this};
   PlaceholderTable placeholders;
   MoveWatcher move_watcher{*this};
+  KernelCache kernel_cache{*this, options.kernel_cache_mode};
   // Of the mounted file system; 0 until that is known.
   dev_t device = 0;
   HandleTable<FileHandle> files;
   // Each stays until its release is complete.
-  absl::btree_map<std::pair<KernelNodeId, HandleId>, const FileHandle*> writable_handles;
+  absl::btree_map<std::pair<KernelNodeId, HandleId>, FileHandle*> writable_handles;
   LostLockFence lost_locks{*this};
   OpenFileSynchronizer file_synchronizer{*this};
   HandleTable<DirectoryHandle> directories;
@@ -142,7 +158,14 @@ struct MountState {
   bool is_read_only_by_export = false;
   // New requests are refused.
   bool is_stopping = false;
+  // Of the running `reelfs mount --restart`.
+  std::optional<uint64_t> restart_request_id;
+  // The requests, and the tasks that follow from them. A restart waits until it is empty.
   TaskScope requests;
+  // The tasks that can last as long as the mount. The next daemon starts them again.
+  TaskScope monitors;
+
+  void transfer_state(auto& archive);
 };
 
 }  // namespace reelfs::fuse

@@ -30,6 +30,14 @@ Task<Result<std::shared_ptr<client::Session>>> SessionProvider::obtain_session(
   co_return session_;
 }
 
+Task<Status> SessionProvider::adopt_session(SessionId id, Capability capability, Duration timeout) {
+  check_time_ = get_loop().get_time();
+  CO_ASSIGN_OR_RETURN(session_, co_await client::Session::adopt_session(client_, id, capability,
+                                                                        timeout, lost_writes_));
+  session_->set_lock_release_handler(on_lock_release_);
+  co_return Status();
+}
+
 Future<Status> SessionProvider::start_restoration(std::optional<Duration> timeout) {
   if (!restoration_ || restoration_->is_ready()) {
     scope_.spawn_task(restore_session(timeout, restoration_.emplace()));

@@ -28,6 +28,9 @@ class SessionProvider {
   // cancel.
   Task<Result<std::shared_ptr<client::Session>>> obtain_session(
       std::optional<Duration> timeout = std::nullopt);
+  // Both are for a restart; see client::Session::adopt_session.
+  Task<Status> adopt_session(SessionId id, Capability capability, Duration timeout);
+  Task<> release_leases() { return session_->get_cache().release_leases(); }
 
  private:
   // Returns the outcome of the running restoration, after starting one if there is none.

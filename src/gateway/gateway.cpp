@@ -27,7 +27,7 @@ Task<Result<typename Request::Response>> Gateway::forward_to_partition(Request r
   if constexpr (requires { check_arguments(request); })
     CO_RETURN_IF_ERROR(check_arguments(request));
   const InodeId directory = request.entry.directory;
-  const NameHash hash = compute_name_hash(router_.get_map().name_hash_key, request.entry.name);
+  const NameHash hash = compute_name_hash(router_.get_map(), request.entry.name);
   co_return co_await directory_router_.call_partition(directory, hash, std::move(request));
 }
 
@@ -39,8 +39,16 @@ Task<Result<Attributes>> Gateway::execute_request(LookupRequest request) {
 Task<Result<CreateResponse>> Gateway::execute_request(CreateRequest request) {
   const SessionId session = request.id.session;
   const uint8_t access_mask = request.open_access_mask;
+  if (request.umasked_bits != 0) {
+    const Status support = co_await check_acl_support();
+    if (metadata::has_transient_error(support)) co_return make_error(support.error());
+    if (!support) request.umasked_bits = 0;
+  }
   CO_ASSIGN_OR_RETURN(CreateResponse response, co_await forward_to_partition(std::move(request)));
   Attributes& attributes = response.attributes;
+  // That spares a change of its attributes the read of its type.
+  if (attributes.type != FileType::kDirectory)
+    authorizer_.get_cache().record_non_directory(attributes.inode);
   if (!response.was_created) {
     co_await refresh_attributes(attributes);
   } else if (attributes.type == FileType::kRegular && access_mask != 0) {
@@ -84,6 +92,8 @@ Task<Result<Attributes>> Gateway::execute_request(GetAttributesRequest request) 
 }
 
 Task<Result<Attributes>> Gateway::execute_request(SetAttributesRequest request) {
+  CO_RETURN_IF_ERROR(check_arguments(request));
+  if (request.access_acl || request.default_acl) CO_RETURN_IF_ERROR(co_await check_acl_support());
   CO_ASSIGN_OR_RETURN(Attributes attributes, co_await forward_request(std::move(request)));
   if (attributes.has_partial_times) co_await refresh_attributes(attributes);
   co_return attributes;
@@ -122,10 +132,10 @@ Task<Result<SnapshotEpoch>> Gateway::execute_request(GetSnapshotEpochRequest req
   co_return co_await router_.call_leader(request.shard, request);
 }
 
-Task<Result<OpenResponse>> Gateway::execute_request(OpenRequest request) {
+Task<Result<OpenResponse>> Gateway::execute_request(OpenRequest request, InodeId* link_directory) {
   if ((request.access_mask & kAccessWrite) != 0) CO_RETURN_IF_ERROR(check_is_live(request.inode));
   CO_RETURN_IF_ERROR(check_common_fields(request));
-  co_return co_await data_path_.open_file(std::move(request));
+  co_return co_await data_path_.open_file(std::move(request), link_directory);
 }
 
 Task<Result<ReadResponse>> Gateway::execute_request(ReadRequest request) {
@@ -135,6 +145,7 @@ Task<Result<ReadResponse>> Gateway::execute_request(ReadRequest request) {
 
 Task<Result<WriteResponse>> Gateway::execute_request(WriteRequest request) {
   CO_RETURN_IF_ERROR(check_common_fields(request));
+  if (router_.get_map().feature_version < kFeatureVersion4) request.times.reset();
   co_return co_await data_path_.write_file(std::move(request));
 }
 
@@ -148,6 +159,16 @@ Task<Result<CreateSessionResponse>> Gateway::execute_request(CreateSessionReques
     if (router_.is_shard_reachable(shard)) break;
   }
   return router_.call_leader(shard, std::move(request));
+}
+
+Task<Status> Gateway::check_acl_support() {
+  // The sender may have learned the version from a node with a newer map.
+  if (router_.get_map().feature_version < kFeatureVersion4)
+    CO_RETURN_IF_ERROR(co_await map_lease_.confirm_map());
+  if (router_.get_map().feature_version >= kFeatureVersion4) co_return Status();
+  co_return make_error(ErrorCode::kNotSupported,
+                       "ACLs need feature version {}, and the cluster has {}", kFeatureVersion4,
+                       router_.get_map().feature_version);
 }
 
 Task<> Gateway::refresh_attributes(Attributes& attributes) {

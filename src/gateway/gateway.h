@@ -46,7 +46,9 @@ class Gateway {
   Task<Result<std::vector<std::string>>> execute_request(ListExtendedAttributesRequest request);
   Task<Result<SetLockRequest::Response>> execute_request(SetLockRequest request);
   Task<Result<SnapshotEpoch>> execute_request(GetSnapshotEpochRequest request);
-  Task<Result<OpenResponse>> execute_request(OpenRequest request);
+  // See DataPath::open_file.
+  Task<Result<OpenResponse>> execute_request(OpenRequest request,
+                                             InodeId* link_directory = nullptr);
   Task<Result<ReadResponse>> execute_request(ReadRequest request);
   Task<Result<WriteResponse>> execute_request(WriteRequest request);
   Task<Result<DataLocations>> execute_request(LocateDataRequest request) {
@@ -81,10 +83,13 @@ class Gateway {
     lease_broker_.acknowledge_recalls(request);
     co_return rpc::Empty();
   }
-  Task<Result<RecallBatch>> renew_lease(RenewLeaseRequest request,
-                                        LeaseBroker::RecallSender send_recalls) {
-    return lease_broker_.renew_lease(request, std::move(send_recalls));
+  Task<Result<rpc::Empty>> execute_request(ReleaseLeaseRequest request) {
+    return lease_broker_.forward_release(request);
   }
+  [[nodiscard]] LeaseBroker& get_broker() { return lease_broker_; }
+  // Unless `duration` is zero, native clients receive it in an AvoidNodeNotice.
+  void set_avoidance_duration(Duration duration) { avoidance_duration_ = duration; }
+  [[nodiscard]] Duration get_avoidance_duration() const { return avoidance_duration_; }
 
   // The other requests go unchanged to the shard of their inode, or else of their session.
   template <typename Request>
@@ -103,6 +108,9 @@ class Gateway {
   Authorizer& get_authorizer() { return authorizer_; }
 
   NamespaceReader& get_namespace_reader() { return reader_; }
+
+  // Fails with kNotSupported before feature version 4.
+  Task<Status> check_acl_support();
 
  private:
   template <typename Request>
@@ -150,10 +158,11 @@ class Gateway {
   LeaseBroker lease_broker_;
   MapLease map_lease_{router_};
   NamespaceReader reader_;
-  Authorizer authorizer_{router_, directory_router_, reader_};
+  Authorizer authorizer_{router_, directory_router_, reader_, lease_broker_, map_lease_};
   ConfirmedReader confirmed_reader_{router_, lease_broker_, reader_};
   DataPath data_path_;
   ActivityMeter meter_;
+  Duration avoidance_duration_{};
 };
 
 }  // namespace reelfs::gateway

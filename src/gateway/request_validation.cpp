@@ -1,6 +1,6 @@
 #include "gateway/request_validation.h"
 
-#include "protocol/permissions.h"
+#include "protocol/acl.h"
 
 namespace reelfs::gateway {
 namespace {
@@ -33,6 +33,10 @@ Status check_arguments(const CreateRequest& request) {
     return make_error(ErrorCode::kInvalidArgument, "mode {:o} has bits outside {:o}", request.mode,
                       kModeMask);
   }
+  if ((request.umasked_bits & ~ACCESSPERMS) != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "umasked_bits {:o} has bits outside {:o}",
+                      request.umasked_bits, ACCESSPERMS);
+  }
   if (request.is_anonymous && request.type != FileType::kRegular) {
     return make_error(ErrorCode::kInvalidArgument, "is_anonymous requires a regular file");
   }
@@ -45,6 +49,11 @@ Status check_arguments(const CreateRequest& request) {
                       "symlink_target has a NUL or the type is not a symlink");
   }
   return {};
+}
+
+Status check_arguments(const SetAttributesRequest& request) {
+  if (request.access_acl) RETURN_IF_ERROR(check_acl(*request.access_acl));
+  return request.default_acl ? check_acl(*request.default_acl) : Status();
 }
 
 Status check_arguments(const RemoveRequest& request) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/result.h"
+#include "protocol/inode_operations.h"
 #include "protocol/namespace_operations.h"
 
 namespace reelfs::gateway {
@@ -14,6 +15,7 @@ inline constexpr uint32_t kRequestSlotLimit = 1U << 15;
 Status check_request_id(const RequestId& id);
 Status check_credentials(const Credentials& credentials);
 Status check_arguments(const CreateRequest& request);
+Status check_arguments(const SetAttributesRequest& request);
 Status check_arguments(const RemoveRequest& request);
 Status check_arguments(const RenameRequest& request);
 

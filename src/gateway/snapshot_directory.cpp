@@ -2,12 +2,12 @@
 #include <set>
 
 #include "gateway/namespace_reader.h"
+#include "protocol/acl.h"
 #include "runtime/wait_for_all.h"
 
 namespace reelfs::gateway {
 namespace {
 
-constexpr uint16_t kSnapshotDirectoryModeMask = 0555;
 constexpr size_t kConcurrentPathCheckCount = 64;
 
 }  // namespace
@@ -22,7 +22,10 @@ Task<Result<Attributes>> NamespaceReader::describe_snapshot_directory(InodeId di
   const auto& snapshots = map.snapshot_catalog.snapshots;
   attributes.inode = assign_snapshot_tag(parent, kSnapshotDirectoryTag);
   attributes.parent = parent;
-  attributes.mode &= kSnapshotDirectoryModeMask;
+  Permissions permissions = get_permissions(attributes);
+  permissions.mode &= ACCESSPERMS;
+  remove_write_rights(permissions);
+  set_permissions(attributes, permissions);
   attributes.link_count = 1;
   attributes.change_time = snapshots.empty() ? WallTime() : snapshots.back().creation_time;
   attributes.modification_time = attributes.change_time;

@@ -46,8 +46,7 @@ DirectoryRouter::DirectoryRouter(ShardRouter& router)
       layout_fetches_([this](InodeId directory) { return fetch_layout(directory); }) {}
 
 HashedName DirectoryRouter::hash_entry(const EntryName& entry) const {
-  return {entry.directory, compute_name_hash(router_.get_map().name_hash_key, entry.name),
-          entry.name};
+  return {entry.directory, compute_name_hash(router_.get_map(), entry.name), entry.name};
 }
 
 ShardId DirectoryRouter::find_owner(InodeId directory, NameHash hash) const {

@@ -15,6 +15,8 @@
 #include "metadata/snapshot/snapshot_manager.h"
 #include "metadata/transaction/coordinator.h"
 #include "metadata/transaction/participant.h"
+#include "metadata/trash/handlers.h"
+#include "metadata/usage/handlers.h"
 #include "protocol/snapshot_operations.h"
 
 namespace reelfs::metadata {
@@ -53,12 +55,17 @@ void register_transaction_handlers(MetadataService& service) {
 void register_lease_handlers(MetadataService& service) {
   service.register_handler<ConfirmBrokerRequest>(
       [](ShardLeader& leader, ConfirmBrokerRequest request) {
-        return leader.get_brokers().confirm_broker(request.broker);
+        return leader.get_brokers().confirm_broker(std::move(request));
+      });
+  service.register_handler<ReleaseHolderRequest>(
+      [](ShardLeader& leader, ReleaseHolderRequest request) {
+        return leader.get_brokers().release_holder(request);
       });
   service.register_handler<FenceBrokerRequest>([](ShardLeader& leader, FenceBrokerRequest request) {
     return leader.get_brokers().fence_broker(request);
   });
   service.register_handler(lease_inode);
+  service.register_handler(lease_subtree);
 }
 
 void register_snapshot_handlers(MetadataService& service) {
@@ -114,6 +121,8 @@ void register_handlers(MetadataService& service) {
   session::register_handlers(service);
   nfs::register_handlers(service);
   repair::register_handlers(service);
+  usage::register_handlers(service);
+  trash::register_handlers(service);
 }
 
 }  // namespace reelfs::metadata

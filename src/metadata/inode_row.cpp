@@ -62,7 +62,8 @@ Attributes make_attributes(InodeId inode, const InodeRow& row) {
           .modification_time = row.modification_time,
           .change_time = row.change_time,
           .change_counter = row.change_counter,
-          .parent = row.parent};
+          .parent = row.parent,
+          .acls = row.permissions.acls};
 }
 
 }  // namespace reelfs::metadata

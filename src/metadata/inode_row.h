@@ -13,6 +13,8 @@
 namespace reelfs::metadata {
 
 using LayoutVersion = StrongId<struct LayoutVersionTag, uint32_t>;
+// Numbers the rows of a shard's trash in the order of their removal, from 1.
+using TrashSequence = StrongId<struct TrashSequenceTag, uint64_t>;
 
 // See CreateRequest::is_anonymous.
 enum class AnonymousState : uint8_t { kNeverAnonymous, kAwaitsLink, kWasLinked };
@@ -29,6 +31,12 @@ struct CreatingOpen {
   SessionId client;
   SlotIndex slot;
   SequenceNumber sequence;
+};
+
+// Lets a file that a truncation has emptied be written again, although a quota refuses growth.
+struct RewriteAllowance {
+  WallTime end_time;
+  uint64_t stored_bytes = 0;
 };
 
 // The order of the fields is the stored format.
@@ -72,6 +80,14 @@ struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   bool has_truncated_inline_row = false;
   // See metadata/links/link_rows.h. From feature version 4.
   uint32_t link_row_count = 0;
+  // From feature version 4.
+  std::optional<RewriteAllowance> rewrite_allowance;
+  // Set while a file without links is in the trash, and so not an orphan. From feature version 4.
+  TrashSequence trash_sequence;
+
+  [[nodiscard]] bool is_orphan() const {
+    return link_count == 0 && trash_sequence == TrashSequence();
+  }
 };
 
 // Exceeds every change counter that a forced recovery until `term` has discarded.

@@ -68,6 +68,16 @@ enum class Table : uint8_t {
   // Tables 128 and 129 belong to snapshots.
   kSnapshotState = 128,  // none: SnapshotState
   kHistory = 129,        // the row's key, epoch: std::optional<Bytes>
+  // Tables 130 to 136 belong to usage. See metadata/usage/rows.h.
+  kUsageState = 130,         // none: CountState
+  kUsageDelta = 131,         // directory: TreeUsage that kLocalUsage does not include yet
+  kLocalUsage = 132,         // directory: TreeUsage
+  kUsageContribution = 133,  // directory, contributor: TreeUsage
+  kUsageTotal = 134,         // directory: TotalRow
+  kUnreportedUsage = 135,    // directory, SourceKind: rpc::Empty
+  kUsageBatch = 136,         // sending shard: BatchNumber
+  kTrash = 137,              // TrashSequence: TrashRow
+  kTrashState = 138,         // TrashState
 };
 
 class Key {

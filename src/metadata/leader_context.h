@@ -65,6 +65,9 @@ class LeaderContext {
   [[nodiscard]] LockTable& get_locks() { return locks_; }
   [[nodiscard]] SpaceAdmission& get_space() { return space_; }
   [[nodiscard]] session::ExpiredSessions& get_expired_sessions() { return expired_sessions_; }
+  // As of the last round of the expiry.
+  [[nodiscard]] const TrashSize& get_trash_size() const { return trash_size_; }
+  void set_trash_size(const TrashSize& size) { trash_size_ = size; }
 
   // As proposed.
   [[nodiscard]] const snapshot::SnapshotState& get_snapshot_state() const {
@@ -95,6 +98,7 @@ class LeaderContext {
   uint64_t snapshot_state_version_ = 0;
   snapshot::History history_{snapshot_state_};
   SpaceAdmission space_{router_, *leadership_, snapshot_state_};
+  TrashSize trash_size_;
   bool are_changes_suspended_ = false;
   WaitList resumption_waiters_;
 };

@@ -31,6 +31,8 @@ struct Options {
   // What the clients of one gateway may have together.
   size_t lease_holder_limit = 65536;
   size_t lease_limit = size_t{1} << 20;
+  // The gateway's own copies of what those keys cover.
+  size_t leased_value_bytes = size_t{32} << 20;
 };
 
 }  // namespace reelfs::metadata

@@ -17,6 +17,11 @@ std::map<ShardId, uint64_t> MetadataService::take_request_counts() {
   return counts;
 }
 
+TrashSize MetadataService::get_trash_size(ShardId shard) const {
+  const std::shared_ptr<ShardLeader> leader = find_recovered_leader(shard);
+  return leader ? leader->get_trash_size() : TrashSize();
+}
+
 std::shared_ptr<ShardLeader> MetadataService::find_recovered_leader(ShardId shard) const {
   const auto iterator = led_shards_.find(shard);
   if (iterator == led_shards_.end() || !iterator->second.recovery.is_ready()) return nullptr;

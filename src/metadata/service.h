@@ -29,6 +29,8 @@ class MetadataService {
 
   // Returns the number of requests that each led shard has received since the last call.
   std::map<ShardId, uint64_t> take_request_counts();
+  // Returns an empty size unless this lane leads `shard`.
+  [[nodiscard]] TrashSize get_trash_size(ShardId shard) const;
 
  private:
   struct LedShard {

@@ -10,6 +10,8 @@
 #include "metadata/snapshot/snapshot_manager.h"
 #include "metadata/transaction/coordinator.h"
 #include "metadata/transaction/participant.h"
+#include "metadata/trash/expiry.h"
+#include "metadata/usage/leader_state.h"
 
 namespace reelfs::metadata {
 namespace {
@@ -31,12 +33,14 @@ ShardLeader::ShardLeader(LaneResources& lane, std::shared_ptr<storage::Leadershi
       nfs_(std::make_unique<nfs::LeaderState>(*this, lane.directory_router,
                                               sessions_->get_registry())),
       snapshots_(std::make_unique<snapshot::SnapshotManager>(
-          *this, *participant_, *inode_allocator_, files_->get_maintenance())) {}
+          *this, *participant_, *inode_allocator_, files_->get_maintenance())),
+      usage_(std::make_unique<usage::LeaderState>(*this)) {}
 
 ShardLeader::~ShardLeader() = default;
 
 Task<Status> ShardLeader::recover_state() {
   CO_RETURN_IF_ERROR(co_await skip_discarded_identifiers(*this));
+  CO_RETURN_IF_ERROR(co_await usage_->tracker.recover_state());
   CO_RETURN_IF_ERROR(co_await snapshots_->recover_state());
   CO_RETURN_IF_ERROR(co_await initialize_shard());
   CO_RETURN_IF_ERROR(co_await leases_.recover_state());
@@ -46,6 +50,8 @@ Task<Status> ShardLeader::recover_state() {
   CO_RETURN_IF_ERROR(co_await nfs_->recover_state());
   CO_RETURN_IF_ERROR(co_await coordinator_->recover_state());
   spawn_task(partitions_->monitor_idle_partitions());
+  spawn_task(usage_->reporter.run_rounds());
+  spawn_task(trash::run_expiry(*this, *this));
   co_return {};
 }
 

@@ -31,6 +31,9 @@ class LeaderState;
 namespace snapshot {
 class SnapshotManager;
 }
+namespace usage {
+struct LeaderState;
+}
 
 // The components of a metadata shard during one term of leadership. Only request handlers use it.
 class ShardLeader final : public LeaderContext, public EffectObserver {
@@ -93,6 +96,7 @@ class ShardLeader final : public LeaderContext, public EffectObserver {
   [[nodiscard]] session::LeaderState& get_sessions() const { return *sessions_; }
   [[nodiscard]] nfs::LeaderState& get_nfs() const { return *nfs_; }
   [[nodiscard]] snapshot::SnapshotManager& get_snapshots() const { return *snapshots_; }
+  [[nodiscard]] usage::LeaderState& get_usage() const { return *usage_; }
 
  private:
   Task<Status> initialize_shard();
@@ -113,6 +117,7 @@ class ShardLeader final : public LeaderContext, public EffectObserver {
   std::unique_ptr<session::LeaderState> sessions_;
   std::unique_ptr<nfs::LeaderState> nfs_;
   std::unique_ptr<snapshot::SnapshotManager> snapshots_;
+  std::unique_ptr<usage::LeaderState> usage_;
   TaskScope tasks_;
 };
 

@@ -76,6 +76,12 @@ Task<> SpaceAdmission::wait_for_credit() { co_await wait_for_credit_until(TimePo
 Status SpaceAdmission::check_available_bytes(uint64_t byte_count) const {
   if (const auto available_bytes = router_.get_available_bytes();
       available_bytes && *available_bytes < byte_count) {
+    if (const uint64_t trash_bytes = router_.get_trash_pressure().returning_bytes;
+        trash_bytes >= byte_count - *available_bytes) {
+      // An allocation reserves nothing, so only the writes that follow it wait.
+      if (*available_bytes > 0) return {};
+      return make_error(ErrorCode::kUnavailable, "the space of the trash is about to return");
+    }
     const bool is_summary_overdue =
         get_loop().get_time() - router_.get_available_bytes_time() > kMaximumSummaryAge;
     return make_error(is_summary_overdue ? ErrorCode::kUnavailable : ErrorCode::kNoSpace,

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "base/check.h"
+#include "nfs/acl_translation.h"
 #include "protocol/nfs_types.h"
 #include "protocol/permissions.h"
 
@@ -13,10 +14,13 @@ namespace {
 
 // The times hold the verifier of an exclusive create.
 constexpr Bitmap kExclusiveCreateAttributes{Attribute::kSize, Attribute::kMode, Attribute::kOwner,
-                                            Attribute::kOwnerGroup};
+                                            Attribute::kOwnerGroup, Attribute::kModeAndUmask};
 constexpr Bitmap kWritableAttributes{Attribute::kSize,          Attribute::kMode,
                                      Attribute::kOwner,         Attribute::kOwnerGroup,
-                                     Attribute::kSetAccessTime, Attribute::kSetModificationTime};
+                                     Attribute::kSetAccessTime, Attribute::kSetModificationTime,
+                                     Attribute::kAcl,           Attribute::kModeAndUmask};
+// ACL4_SUPPORT_ALLOW_ACL and ACL4_SUPPORT_DENY_ACL.
+constexpr uint32_t kSupportedAceTypes = 3;
 // Inodes are not preallocated, so their number is limited by space alone.
 constexpr uint64_t kBytesPerFreeInode = 4096;
 constexpr size_t kMaximumOwnerNameLength = 1024;
@@ -62,7 +66,7 @@ bool encode_inode_attribute(XdrEncoder& encoder, Attribute attribute,
     case Attribute::kSize:
       return write(inode.size);
     case Attribute::kFileSystemId:
-      return write(source.map.cluster_id, source.handle.get_file_system_id());
+      return write(source.map.cluster_id, source.handle.export_root);
     case Attribute::kFileHandle:
       return write(encode_file_handle(source.map.token_key, source.handle));
     case Attribute::kFileId:
@@ -70,6 +74,8 @@ bool encode_inode_attribute(XdrEncoder& encoder, Attribute attribute,
       return write(inode.inode);
     case Attribute::kMode:
       return write(uint32_t{inode.mode});
+    case Attribute::kAcl:
+      return write(convert_to_nfs_acl(get_permissions(inode), inode.type));
     case Attribute::kLinkCount:
       return write(inode.link_count);
     case Attribute::kOwner:
@@ -99,12 +105,17 @@ bool encode_file_system_attribute(XdrEncoder& encoder, Attribute attribute,
     encoder.write_values(value);
     return true;
   };
-  const uint64_t free_inode_count = usage.available_bytes / kBytesPerFreeInode;
+  const uint64_t free_inode_count =
+      usage.free_inode_count.value_or(usage.available_bytes / kBytesPerFreeInode);
+  const Bitmap supported =
+      get_supported_attributes(source.minor_version, source.map.feature_version);
   switch (attribute) {
     case Attribute::kSupportedAttributes:
-      return write(get_supported_attributes(source.minor_version));
+      return write(supported);
+    case Attribute::kAclSupport:
+      return write(supported.has_attribute(Attribute::kAcl) ? kSupportedAceTypes : 0);
     case Attribute::kExclusiveCreateAttributes:
-      return write(kExclusiveCreateAttributes);
+      return write(kExclusiveCreateAttributes & supported);
     case Attribute::kLinkSupport:
     case Attribute::kSymlinkSupport:
     case Attribute::kCanSetTime:
@@ -118,10 +129,9 @@ bool encode_file_system_attribute(XdrEncoder& encoder, Attribute attribute,
     // NFS4_CHANGE_TYPE_IS_MONOTONIC_INCR. With an unordered type, Linux ignores the size in an OPEN
     // reply if it has applied an older reply since it sent that OPEN.
     case Attribute::kChangeType:
-    // FH4_PERSISTENT, NFS4_OK, no kind of ACL, and false.
+    // FH4_PERSISTENT, NFS4_OK and false.
     case Attribute::kHandleExpiryType:
     case Attribute::kReadError:
-    case Attribute::kAclSupport:
     case Attribute::kHasNamedAttributes:
     case Attribute::kCaseInsensitive:
       return write(uint32_t{0});
@@ -155,15 +165,14 @@ bool encode_file_system_attribute(XdrEncoder& encoder, Attribute attribute,
 
 // An owner is a decimal number or a name (RFC 8881, section 5.9).
 template <typename Id>
-Status decode_owner(XdrDecoder& decoder, std::optional<Id>& owner, std::string_view* name) {
+Status decode_owner(XdrDecoder& decoder, std::optional<Id>& owner, std::string_view& name) {
   const auto text = decoder.read_value<std::string_view>();
   if (text.empty()) return make_error(NfsStatus::kInvalidArgument);
   const auto [end, error] = std::from_chars(text.begin(), text.end(), owner.emplace().value);
   if (error == std::errc() && end == text.end()) return {};
-  if (name == nullptr || text.size() > kMaximumOwnerNameLength)
-    return make_error(NfsStatus::kBadOwner);
+  if (text.size() > kMaximumOwnerNameLength) return make_error(NfsStatus::kBadOwner);
   owner.reset();
-  *name = text;
+  name = text;
   return {};
 }
 
@@ -176,9 +185,29 @@ Status decode_time_update(XdrDecoder& decoder, std::optional<TimeUpdate>& update
   return {};
 }
 
+// RFC 8275.
+Status decode_mode_and_umask(XdrDecoder& decoder, AttributeChanges& changes) {
+  const uint32_t mode = decoder.read_value<uint32_t>() & kModeMask;
+  const auto umask = decoder.read_value<uint32_t>();
+  if (changes.request.mode || (umask & ~ACCESSPERMS) != 0)
+    return make_error(NfsStatus::kInvalidArgument);
+  changes.request.mode = mode & ~umask;
+  changes.umasked_bits = mode & umask;
+  return {};
+}
+
 Status decode_attribute_change(XdrDecoder& decoder, Attribute attribute,
-                               SetAttributesRequest& request, OwnerNames* names) {
+                               AttributeChanges& changes) {
+  SetAttributesRequest& request = changes.request;
   switch (attribute) {
+    case Attribute::kAcl:
+      changes.acl = decoder.read_value<std::vector<Ace>>();
+      for (const Ace& ace : *changes.acl) {
+        if (ace.principal.size() > kMaximumOwnerNameLength) return make_error(NfsStatus::kBadOwner);
+      }
+      return {};
+    case Attribute::kModeAndUmask:
+      return decode_mode_and_umask(decoder, changes);
     case Attribute::kSize:
       request.size = decoder.read_value<uint64_t>();
       return {};
@@ -186,9 +215,9 @@ Status decode_attribute_change(XdrDecoder& decoder, Attribute attribute,
       request.mode = decoder.read_value<uint32_t>() & kModeMask;
       return {};
     case Attribute::kOwner:
-      return decode_owner(decoder, request.user, names == nullptr ? nullptr : &names->user);
+      return decode_owner(decoder, request.user, changes.user_name);
     case Attribute::kOwnerGroup:
-      return decode_owner(decoder, request.group, names == nullptr ? nullptr : &names->group);
+      return decode_owner(decoder, request.group, changes.group_name);
     case Attribute::kSetAccessTime:
       return decode_time_update(decoder, request.access_time);
     default:
@@ -198,7 +227,7 @@ Status decode_attribute_change(XdrDecoder& decoder, Attribute attribute,
 
 }  // namespace
 
-Bitmap get_supported_attributes(uint32_t minor_version) {
+Bitmap get_supported_attributes(uint32_t minor_version, FeatureVersion feature_version) {
   using enum Attribute;
   static constexpr Bitmap kSupported{kSupportedAttributes,
                                      kType,
@@ -212,6 +241,7 @@ Bitmap get_supported_attributes(uint32_t minor_version) {
                                      kUniqueHandles,
                                      kLeaseTime,
                                      kReadError,
+                                     kAcl,
                                      kAclSupport,
                                      kCanSetTime,
                                      kCaseInsensitive,
@@ -247,14 +277,19 @@ Bitmap get_supported_attributes(uint32_t minor_version) {
                                      kMountedOnFileId,
                                      Attribute::kExclusiveCreateAttributes,
                                      kChangeType,
+                                     kModeAndUmask,
                                      kExtendedAttributeSupport};
-  return minor_version == kExtendedMinorVersion
-             ? kSupported
-             : kSupported & ~Bitmap{kChangeType, kExtendedAttributeSupport};
+  Bitmap supported = kSupported;
+  if (minor_version != kExtendedMinorVersion)
+    supported = supported & ~Bitmap{kChangeType, kModeAndUmask, kExtendedAttributeSupport};
+  // A client keeps this list when it fails over to a node of the previous release.
+  if (feature_version < kFeatureVersion4) supported = supported & ~Bitmap{kAcl, kModeAndUmask};
+  return supported;
 }
 
 void encode_attributes(XdrEncoder& encoder, Bitmap requested, const AttributeSource& source) {
-  const Bitmap encoded = requested & get_supported_attributes(source.minor_version);
+  const Bitmap encoded =
+      requested & get_supported_attributes(source.minor_version, source.map.feature_version);
   encoder.write_values(encoded);
   const size_t length_offset = encoder.reserve_integer();
   encoded.visit_attributes([&](Attribute attribute) {
@@ -265,25 +300,25 @@ void encode_attributes(XdrEncoder& encoder, Bitmap requested, const AttributeSou
   encoder.finish_opaque(length_offset);
 }
 
-Result<SetAttributesRequest> decode_attribute_changes(const AttributeList& list,
-                                                      OwnerNames* names) {
-  if (list.attributes.has_any_of(~get_supported_attributes(kExtendedMinorVersion))) {
+Result<AttributeChanges> decode_attribute_changes(const AttributeList& list) {
+  if (list.attributes.has_any_of(
+          ~get_supported_attributes(kExtendedMinorVersion, kNewestFeatureVersion))) {
     return make_error(NfsStatus::kAttributeNotSupported);
   }
   if (list.attributes.has_any_of(~kWritableAttributes)) {
     return make_error(NfsStatus::kInvalidArgument);
   }
-  SetAttributesRequest request;
+  AttributeChanges changes;
   XdrDecoder decoder(list.values);
   Status status;
   list.attributes.visit_attributes([&](Attribute attribute) {
-    if (status) status = decode_attribute_change(decoder, attribute, request, names);
+    if (status) status = decode_attribute_change(decoder, attribute, changes);
   });
   if (decoder.is_valid()) RETURN_IF_ERROR(std::move(status));
   if (!decoder.is_valid() || !decoder.get_remaining_input().empty()) {
     return make_error(NfsStatus::kBadXdr);
   }
-  return request;
+  return changes;
 }
 
 }  // namespace reelfs::nfs

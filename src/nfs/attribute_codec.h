@@ -12,8 +12,8 @@ namespace reelfs::nfs {
 inline constexpr Bitmap kUsageAttributes{Attribute::kFilesAvailable, Attribute::kFilesFree,
                                          Attribute::kFilesTotal,     Attribute::kSpaceAvailable,
                                          Attribute::kSpaceFree,      Attribute::kSpaceTotal};
-inline constexpr Bitmap kWriteOnlyAttributes{Attribute::kSetAccessTime,
-                                             Attribute::kSetModificationTime};
+inline constexpr Bitmap kWriteOnlyAttributes{
+    Attribute::kSetAccessTime, Attribute::kSetModificationTime, Attribute::kModeAndUmask};
 // What a directory entry tells without its inode.
 inline constexpr Bitmap kEntryAttributes{Attribute::kType, Attribute::kReadError,
                                          Attribute::kFileId, Attribute::kMountedOnFileId};
@@ -28,9 +28,16 @@ struct AttributeSource {
   bool has_intermediate_change = false;
 };
 
-struct OwnerNames {
-  std::string_view user;
-  std::string_view group;
+// The values of a fattr4 that a client sets.
+struct AttributeChanges {
+  // Only the new values are set.
+  SetAttributesRequest request;
+  // Owners that are not numbers.
+  std::string_view user_name;
+  std::string_view group_name;
+  std::optional<std::vector<Ace>> acl;
+  // See CreateRequest::umasked_bits.
+  uint16_t umasked_bits = 0;
 };
 
 // Also rises with each change of the exports, because Linux keeps the results of ACCESS until then.
@@ -39,12 +46,10 @@ struct OwnerNames {
   // The odd values are for the GETATTR after a change of the content.
   return (2 * change_counter) + (map.export_change_count << 32);
 }
-[[nodiscard]] Bitmap get_supported_attributes(uint32_t minor_version);
+[[nodiscard]] Bitmap get_supported_attributes(uint32_t minor_version,
+                                              FeatureVersion feature_version);
 // Writes a fattr4 with those of `requested` that are supported. None of them is write-only.
 void encode_attributes(XdrEncoder& encoder, Bitmap requested, const AttributeSource& source);
-// Returns a request of which only the new values are set. An owner that is not a number is stored
-// in `names` instead, or fails with NFS4ERR_BADOWNER if `names` is null.
-Result<SetAttributesRequest> decode_attribute_changes(const AttributeList& list,
-                                                      OwnerNames* names = nullptr);
+Result<AttributeChanges> decode_attribute_changes(const AttributeList& list);
 
 }  // namespace reelfs::nfs

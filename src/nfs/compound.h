@@ -128,7 +128,7 @@ class Compound {
   // Makes `handle` the current file. Calls refuse_access if the peer may no longer use it.
   Task<Status> select_file(FileHandle handle);
   // Makes `handle`, which is from get_exports, the current file.
-  void select_export_path(FileHandle handle, HandleVersion version);
+  void select_export_path(FileHandle handle);
   // Returns an entry of the current directory. The root of another export enters that export.
   [[nodiscard]] SelectedFile make_child_file(InodeId inode, FileType type) const;
 
@@ -153,8 +153,6 @@ class Compound {
   Status check_export_is_writable() const;
   // Checks the export and the permissions. `attributes` are of the current file or of its entry.
   Status check_access(const Attributes& attributes, uint8_t access_mask) const;
-  // Adds the exports that have allowed `open`, with their present rules.
-  Task<Status> add_open_rights(const home::OpenState& open, gateway::Authorization& authorization);
 
   std::optional<SelectedFile> current_file;
   std::optional<SelectedFile> saved_file;
@@ -197,15 +195,12 @@ class Compound {
   // The results of the following methods are empty outside the peer's exports.
   Task<Result<gateway::Authorization>> authorize_directory(FileHandle handle);
   Task<Result<gateway::Authorization>> authorize_file(FileHandle handle);
-  // Returns the export of the open that `operations` use, normally without a request to a shard.
-  Task<Result<gateway::Authorization>> authorize_transfer(FileHandle handle,
-                                                          std::span<const Operation> operations);
   // Returns the export around a directory that is or was the root of one.
   Task<Result<gateway::Authorization>> authorize_former_root(InodeId export_root);
   // Authorizer::authorize_directory, with retries.
   Task<Result<gateway::Authorization>> search_exports(InodeId directory);
-  // Returns at least the share access and the authorizing roots of the client's opens.
-  Task<Result<std::vector<home::OpenState>>> list_opens(FileHandle handle);
+  // Returns the rights of the client's opens of `handle`.
+  Task<Result<gateway::Authorization>> authorize_opens(FileHandle handle, bool has_directory);
 
   LaneServices& services_;
   ExportViewCache::Peer& peer_;

@@ -16,20 +16,18 @@ Task<Status> Compound::select_file(FileHandle handle) {
   co_return Status();
 }
 
-void Compound::select_export_path(FileHandle handle, HandleVersion version) {
+void Compound::select_export_path(FileHandle handle) {
   current_file = {.handle = handle, .authorization = exports_->authorize_root(handle.export_root)};
-  current_file->handle.assign_version(version);
 }
 
-// The handle of a file must not depend on the exports: a client caches each handle's size
-// separately, so appends through two handles overwrite each other.
+// An entry inherits the export root of its parent's handle, which is also its file system id. It
+// must not depend on the present exports, because a client caches each handle's size separately.
 SelectedFile Compound::make_child_file(InodeId inode, FileType type) const {
   const FileHandle& parent = current_file->handle;
   SelectedFile child{.handle = {parent.export_root, inode, type},
                      .authorization = current_file->authorization};
   child.handle.snapshot_epoch = parent.snapshot_epoch;
   if (is_snapshot_directory(parent.inode)) {
-    child.handle.export_root = parent.find_export_root().value_or(get_export_root());
     const auto& snapshots = get_map().snapshot_catalog.snapshots;
     const auto snapshot = std::ranges::find(snapshots, get_snapshot_tag(inode), &SnapshotInfo::tag);
     // The handles of a snapshot from before feature version 3 must not change.
@@ -44,7 +42,6 @@ SelectedFile Compound::make_child_file(InodeId inode, FileType type) const {
     child.handle.snapshot_origin =
         is_snapshot_directory(inode) ? parent.inode : parent.snapshot_origin;
   }
-  child.handle.assign_version(parent.version);
   return child;
 }
 
@@ -148,6 +145,8 @@ NfsStatus convert_to_nfs_status(const Error& error) {
     case ErrorCode::kNoSpace:
     case ErrorCode::kTooManyLocks:
       return NfsStatus::kNoSpace;
+    case ErrorCode::kQuotaExceeded:
+      return NfsStatus::kQuotaExceeded;
     case ErrorCode::kReadOnly:
       return NfsStatus::kReadOnly;
     case ErrorCode::kTooManyLinks:

@@ -18,6 +18,8 @@ struct OpenResponse {
   OpenToken token;
   // The whole content, if read access was requested and the file is empty or inline.
   std::optional<Bytes> content;
+  // At attributes.change_counter. False before feature version 4, and for release 0.4.0.
+  bool lacks_extended_attributes = false;
 };
 
 // Checks permissions and logs nothing. The session keeps the inode from being reclaimed by
@@ -133,6 +135,14 @@ struct UploadRequest {
 struct WriteResponse {
   Attributes attributes;
   uint64_t offset = 0;
+  // See WriteRequest::times.
+  bool has_set_times = false;
+};
+
+// Explicit times, which only a file's owner may set.
+struct WriteTimes {
+  std::optional<FileTime> access_time;
+  FileTime modification_time;
 };
 
 // Atomic, and durable when answered. Writes in different slots may run in any order.
@@ -157,6 +167,9 @@ struct WriteRequest {
   // kOutOfRange means that one has expired or lies within data that the shard stores itself, so
   // the data must be sent in `data`.
   std::vector<std::string> upload_receipts;
+  // Set in the same commit, after the data. The write does not depend on whether they are allowed.
+  // Requires feature version 4.
+  std::optional<WriteTimes> times;
 };
 
 // fallocate. Fails with kNoSpace if the range does not fit in the available space. No space is

@@ -41,11 +41,15 @@ struct SetAttributesRequest {
   std::optional<TimeUpdate> access_time;
   std::optional<TimeUpdate> modification_time;
   RequestCapabilities capabilities;
+  // An empty ACL removes the stored one. access_acl is applied after `mode`. Both require
+  // ClusterFeatures::has_acls.
+  std::optional<Acl> access_acl;
+  std::optional<Acl> default_acl;
 };
 
 [[nodiscard]] inline bool has_attribute_changes(const SetAttributesRequest& request) {
   return request.size || request.mode || request.user || request.group || request.access_time ||
-         request.modification_time;
+         request.modification_time || request.access_acl || request.default_acl;
 }
 
 struct CheckAccessRequest {
@@ -109,6 +113,8 @@ struct FileSystemUsage {
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
   uint64_t inode_count = 0;
+  // Set if a quota limits the entries. Not sent to release 0.4.0.
+  std::optional<uint64_t> free_inode_count;
 };
 
 struct GetUsageRequest {

@@ -28,6 +28,9 @@ enum class LeaseScope : uint8_t {
   kPath,
   // Its permissions, and that LeaseKey::name does not exist.
   kAbsence,
+  // That no directory moves into or out of its subtree. Only gateways hold it, from feature
+  // version 4.
+  kSubtree,
 };
 
 struct LeaseKey {
@@ -66,6 +69,14 @@ struct LeaseHolder {
   LeaseEpoch epoch;
 };
 
+// The registration of the broker that has granted a lease. Clients only pass it on.
+struct LeaseRegistration {
+  ShardId registry_shard;
+  uint64_t incarnation = 0;
+
+  friend bool operator==(const LeaseRegistration&, const LeaseRegistration&) = default;
+};
+
 // Consecutive recalls of one holder. The gateway also sends each as a one-way message, on the
 // connection of the holder's last renewal.
 struct RecallBatch {
@@ -75,6 +86,8 @@ struct RecallBatch {
   // The number of earlier recalls.
   uint64_t first_index = 0;
   std::vector<LeaseKey> keys;
+  // Only in the response to a renewal, from feature version 4. Not sent to release 0.4.0.
+  std::optional<LeaseRegistration> registration;
 };
 
 // Returns all unacknowledged recalls, which the holder applies before it extends its lease.
@@ -94,6 +107,16 @@ struct AcknowledgeRecallsRequest {
   uint64_t acknowledged_count = 0;
   // Gives up the lease and all keys.
   bool is_final = false;
+};
+
+// Gives up a lease of another gateway, which may have failed. The client must never use the keys of
+// `holder` again, nor renew it under `registration`.
+struct ReleaseLeaseRequest {
+  static constexpr MethodId kMethod{391};
+  using Response = rpc::Empty;
+
+  LeaseHolder holder;
+  LeaseRegistration registration;
 };
 
 // Methods 350 to 352 are reserved.

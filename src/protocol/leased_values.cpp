@@ -8,6 +8,8 @@ namespace {
 // The spare slots and the allocation headers of an element of a table.
 constexpr size_t kElementOverhead = 64;
 
+size_t count_acl_bytes(const InodeAcls& acls) { return acls.get_entry_count() * sizeof(AclEntry); }
+
 template <typename Map>
 auto* find_mapped_value(Map& map, const typename Map::key_type& key) {
   const auto iterator = map.find(key);
@@ -50,6 +52,23 @@ std::optional<CachedLookup> LeasedValues::find_lookup(const EntryName& name,
   return CachedLookup{group->directory_permissions, attributes};
 }
 
+InodeId LeasedValues::find_listed_inode(const EntryName& name) const {
+  const Group* group = find_mapped_value(groups_, {name.directory, LeaseScope::kContent});
+  const InodeId* inode = group != nullptr ? find_mapped_value(group->entries, name.name) : nullptr;
+  return inode != nullptr ? *inode : InodeId();
+}
+
+std::optional<LeaseKey> LeasedValues::find_entry_key(const EntryName& name, InodeId target) const {
+  for (const FileType type : {FileType::kDirectory, FileType::kRegular}) {
+    LeaseKey key = make_entry_lease_key(name, type);
+    const Group* group = find_mapped_value(groups_, key);
+    const InodeId* inode =
+        group != nullptr ? find_mapped_value(group->entries, name.name) : nullptr;
+    if (inode != nullptr && *inode == target) return key;
+  }
+  return std::nullopt;
+}
+
 const CachedInode* LeasedValues::find_inode(InodeId inode, LeaseScope directory_scope) const {
   if (const CachedInode* cached = find_mapped_value(inodes_, {inode, directory_scope}))
     return cached;
@@ -74,14 +93,14 @@ std::vector<LeaseKey> LeasedValues::list_keys() const {
 void LeasedValues::store_entry(const LeaseKey& key, const Permissions& directory_permissions,
                                const std::string& name, InodeId inode) {
   Group& group = find_or_add_group(key);
-  group.directory_permissions = directory_permissions;
+  store_permissions(group, directory_permissions);
   const auto [entry, is_new] = group.entries.insert_or_assign(name, inode);
   if (is_new) add_bytes(group, sizeof(*entry) + name.size());
 }
 
 void LeasedValues::mark_complete(InodeId directory, const Permissions& permissions) {
   Group& group = find_or_add_group({directory, LeaseScope::kContent});
-  group.directory_permissions = permissions;
+  store_permissions(group, permissions);
   group.has_all_entries = true;
 }
 
@@ -95,7 +114,7 @@ void LeasedValues::store_inode(const Attributes& attributes, LeaseScope director
   if (!is_new) return;
   Group& group = find_or_add_group(key);
   group.inodes.push_back(attributes.inode);
-  add_bytes(group, sizeof(*cached));
+  add_bytes(group, sizeof(*cached) + count_acl_bytes(attributes.acls));
 }
 
 void LeasedValues::store_content(InodeId inode, const std::optional<Bytes>& content,
@@ -112,7 +131,7 @@ void LeasedValues::store_content(InodeId inode, const std::optional<Bytes>& cont
 void LeasedValues::store_page(const ReadDirectoryRequest& request, const CachedPage& page) {
   Group& group = find_or_add_group({request.directory, LeaseScope::kContent});
   if (!group.pages.try_emplace({request.cookie, request.entry_limit}, page).second) return;
-  size_t byte_count = sizeof(page);
+  size_t byte_count = sizeof(page) + count_acl_bytes(page.directory_permissions.acls);
   for (const DirectoryEntry& entry : page.response.entries)
     byte_count += sizeof(entry) + entry.name.size();
   add_bytes(group, byte_count);
@@ -129,6 +148,12 @@ LeasedValues::Group& LeasedValues::find_or_add_group(const LeaseKey& key) {
   const auto [group, is_new] = groups_.try_emplace(key);
   if (is_new) add_bytes(group->second, sizeof(*group) + key.name.size());
   return group->second;
+}
+
+void LeasedValues::store_permissions(Group& group, const Permissions& permissions) {
+  if (group.directory_permissions.acls != permissions.acls)
+    add_bytes(group, count_acl_bytes(permissions.acls));
+  group.directory_permissions = permissions;
 }
 
 void LeasedValues::add_bytes(Group& group, size_t byte_count) {

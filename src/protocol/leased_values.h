@@ -40,6 +40,10 @@ class LeasedValues {
  public:
   [[nodiscard]] std::optional<CachedLookup> find_lookup(const EntryName& name,
                                                         LeaseScope directory_scope) const;
+  // Returns the target of `name` under its directory's content key, or InodeId() if it has none.
+  [[nodiscard]] InodeId find_listed_inode(const EntryName& name) const;
+  // Returns a key under which `name` leads to `target`.
+  [[nodiscard]] std::optional<LeaseKey> find_entry_key(const EntryName& name, InodeId target) const;
   [[nodiscard]] const CachedInode* find_inode(InodeId inode, LeaseScope directory_scope) const;
   [[nodiscard]] const CachedPage* find_page(const ReadDirectoryRequest& request) const;
   [[nodiscard]] bool contains_key(const LeaseKey& key) const { return groups_.contains(key); }
@@ -72,6 +76,7 @@ class LeasedValues {
   };
 
   Group& find_or_add_group(const LeaseKey& key);
+  void store_permissions(Group& group, const Permissions& permissions);
   void add_bytes(Group& group, size_t byte_count);
 
   absl::node_hash_map<LeaseKey, Group> groups_;

@@ -24,6 +24,8 @@ class LinkSet {
   [[nodiscard]] size_t get_block_count() const { return blocks_.size(); }
   void clear_links() { blocks_.clear(); }
 
+  void transfer_state(auto& archive);
+
  private:
   size_t block_limit_;
   absl::flat_hash_map<std::pair<uint64_t, LinkId>, uint64_t> blocks_;

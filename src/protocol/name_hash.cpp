@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "protocol/case_folding.h"
+#include "topology/cluster_map.h"
+
 namespace reelfs {
 namespace {
 
@@ -25,13 +28,22 @@ std::string_view get_name_stem(std::string_view name) {
   return stem.empty() ? name : stem;
 }
 
-NameHash compute_name_hash(const HashKey& key, std::string_view name) {
+NameHash compute_name_hash(const HashKey& key, NameHashVersion version, std::string_view name) {
   constexpr uint64_t kLowMask = (uint64_t{1} << (kNameHashBits - kStemHashBits)) - 1;
+  std::string folded_name;
+  if (version == NameHashVersion::kCaseFolded) {
+    folded_name = fold_case(name);
+    name = folded_name;
+  }
   const std::string_view stem = get_name_stem(name);
   const uint64_t name_bits = compute_keyed_hash(key, name);
   const uint64_t stem_bits = stem.size() == name.size() ? name_bits : compute_keyed_hash(key, stem);
   const uint64_t hash = ((stem_bits & ~kLowMask) | (name_bits & kLowMask)) % kNameHashEnd.value;
   return NameHash(std::max<uint64_t>(hash, 1));
+}
+
+NameHash compute_name_hash(const ClusterMap& map, std::string_view name) {
+  return compute_name_hash(map.name_hash_key, map.name_hash_version, name);
 }
 
 ShardId find_owner(const DirectoryLayout& layout, NameHash hash) {

@@ -7,8 +7,11 @@
 
 #include "base/hash.h"
 #include "protocol/types.h"
+#include "topology/name_hash_version.h"
 
 namespace reelfs {
+
+struct ClusterMap;
 
 // From 1 to kNameHashEnd - 1.
 using NameHash = StrongId<struct NameHashTag, uint64_t>;
@@ -21,7 +24,9 @@ inline constexpr int kCollisionBits = 3;
 // Returns `name` without the affixes that mark a temporary file.
 [[nodiscard]] std::string_view get_name_stem(std::string_view name);
 // The top bits depend only on the stem, so a temporary name and its final name share a partition.
-[[nodiscard]] NameHash compute_name_hash(const HashKey& key, std::string_view name);
+[[nodiscard]] NameHash compute_name_hash(const HashKey& key, NameHashVersion version,
+                                         std::string_view name);
+[[nodiscard]] NameHash compute_name_hash(const ClusterMap& map, std::string_view name);
 
 struct PartitionStart {
   NameHash start;

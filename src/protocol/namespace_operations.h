@@ -61,6 +61,9 @@ struct CreateRequest {
   // From an NFS front end: the slot of the request that will log the open
   // of the file. See metadata::CreatingOpen.
   std::optional<SlotIndex> open_slot;
+  // The bits that the umask has removed from `mode`. A default ACL overrides the umask. Requires
+  // ClusterFeatures::has_acls.
+  uint16_t umasked_bits = 0;
 };
 
 struct LinkRequest {

@@ -5,16 +5,41 @@
 namespace reelfs {
 namespace {
 
-// The access mask of each class of users.
-struct ClassRights {
-  unsigned owner = 0;
-  unsigned group = 0;
-  unsigned others = 0;
-};
+bool includes_rights(unsigned rights, uint8_t access_mask) {
+  return (access_mask & ~rights & kAccessAll) == 0;
+}
 
-ClassRights get_class_rights(const Permissions& permissions) {
-  const unsigned mode = permissions.mode;
-  return {(mode & S_IRWXU) >> 6, (mode & S_IRWXG) >> 3, mode & S_IRWXO};
+// Returns nothing if no masked entry applies to `credentials`. One entry must have all the rights.
+std::optional<bool> evaluate_masked_entries(const Credentials& credentials,
+                                            const Permissions& permissions, uint8_t access_mask) {
+  const uint8_t mask = get_class_rights(permissions.mode).group;
+  std::optional<bool> result;
+  for (const AclEntry& entry : get_effective_entries(permissions)) {
+    const bool is_granted = includes_rights(entry.rights & mask, access_mask);
+    if (entry.tag == AclTag::kUser) {
+      if (credentials.user == UserId(entry.id)) return is_granted;
+    } else if (is_group_member(credentials,
+                               entry.is_named() ? GroupId(entry.id) : permissions.group)) {
+      if (is_granted) return true;
+      result = false;
+    }
+  }
+  return result;
+}
+
+bool is_access_granted(const Credentials& credentials, const Permissions& permissions,
+                       FileType type, uint8_t access_mask) {
+  const ClassRights rights = get_class_rights(permissions.mode);
+  if (credentials.user == kRootUser) {
+    return type == FileType::kDirectory ||
+           includes_rights(kAccessRead | kAccessWrite | rights.owner | rights.group | rights.others,
+                           access_mask);
+  }
+  if (credentials.user == permissions.user) return includes_rights(rights.owner, access_mask);
+  if (const auto is_granted = evaluate_masked_entries(credentials, permissions, access_mask))
+    return *is_granted;
+  return includes_rights(
+      is_group_member(credentials, permissions.group) ? rights.group : rights.others, access_mask);
 }
 
 }  // namespace
@@ -30,40 +55,38 @@ bool has_owner_rights(const Credentials& credentials, UserId owner) {
 
 Status check_access(const Credentials& credentials, const Permissions& permissions, FileType type,
                     uint8_t access_mask) {
-  const ClassRights rights = get_class_rights(permissions);
-  unsigned granted_mask = rights.others;
-  if (credentials.user == kRootUser) {
-    granted_mask = kAccessRead | kAccessWrite | rights.owner | rights.group | rights.others;
-    if (type == FileType::kDirectory) granted_mask |= kAccessExecute;
-  } else if (credentials.user == permissions.user) {
-    granted_mask = rights.owner;
-  } else if (is_group_member(credentials, permissions.group)) {
-    granted_mask = rights.group;
-  }
-  if ((access_mask & ~granted_mask & S_IRWXO) != 0) return make_error(ErrorCode::kAccessDenied);
-  return {};
+  if (is_access_granted(credentials, permissions, type, access_mask)) return {};
+  return make_error(ErrorCode::kAccessDenied);
 }
 
 bool depends_on_groups(const Credentials& credentials, const Permissions& permissions,
                        uint8_t access_mask) {
-  const ClassRights rights = get_class_rights(permissions);
-  return !has_owner_rights(credentials, permissions.user) &&
-         !is_group_member(credentials, permissions.group) &&
-         ((rights.group ^ rights.others) & access_mask) != 0;
+  if (has_owner_rights(credentials, permissions.user)) return false;
+  const ClassRights rights = get_class_rights(permissions.mode);
+  const std::span<const AclEntry> entries = get_effective_entries(permissions);
+  if (entries.empty()) {
+    return !is_group_member(credentials, permissions.group) &&
+           ((rights.group ^ rights.others) & access_mask) != 0;
+  }
+  const std::optional<bool> result = evaluate_masked_entries(credentials, permissions, access_mask);
+  if (result == true) return false;
+  const bool is_granted = result.value_or(includes_rights(rights.others, access_mask));
+  return std::ranges::any_of(entries, [&](const AclEntry& entry) {
+    return entry.tag != AclTag::kUser &&
+           includes_rights(entry.rights & rights.group, access_mask) != is_granted;
+  });
 }
 
 bool is_granted_to_everyone(const Permissions& permissions, uint8_t access_mask) {
-  const ClassRights rights = get_class_rights(permissions);
-  return (rights.owner & rights.group & rights.others & access_mask) == access_mask;
+  const ClassRights rights = get_class_rights(permissions.mode);
+  unsigned common_rights = rights.owner & rights.group & rights.others;
+  for (const AclEntry& entry : get_effective_entries(permissions)) common_rights &= entry.rights;
+  return includes_rights(common_rights, access_mask);
 }
 
 bool is_private_to_owner(const Permissions& permissions) {
-  const ClassRights rights = get_class_rights(permissions);
+  const ClassRights rights = get_class_rights(permissions.mode);
   return (rights.group | rights.others) == 0;
-}
-
-bool is_affected_by_squashing(const Credentials& credentials) {
-  return credentials.user == kRootUser || is_group_member(credentials, GroupId());
 }
 
 void squash_root(Credentials& credentials) {

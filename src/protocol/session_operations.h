@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "protocol/name_hash.h"
 #include "protocol/types.h"
 #include "rpc/method.h"
 #include "runtime/network.h"
@@ -62,6 +63,19 @@ struct CloseSessionRequest {
   RequestCapabilities capabilities;
 };
 
+// Makes the sender's certificate that of the session, which then outlasts the revocation of the
+// previous one. Fails with kUnauthenticated unless the two have the same name, role and export.
+// Release 0.4.0 lacks it.
+struct AdoptSessionRequest {
+  static constexpr MethodId kMethod{380};
+  using Response = rpc::Empty;
+
+  SessionId session;
+  RequestCapabilities capabilities;
+  // Set by the gateway.
+  PeerIdentity credential;
+};
+
 struct NodeDirectory {
   std::vector<std::string> addresses;
   uint16_t metadata_lane_count = 1;
@@ -69,12 +83,24 @@ struct NodeDirectory {
   // For each shard, the index in `addresses` of its preferred leader.
   std::vector<uint32_t> leader_indexes;
   HashKey name_hash_key{};
+  // Not sent to release 0.4.0, which then mispredicts the shards of names with capital letters.
+  NameHashVersion name_hash_version = NameHashVersion::kCaseSensitive;
 };
 
 // Returns what a client needs to connect to any lane. Lane 0 always exists.
 struct ListNodesRequest {
   static constexpr MethodId kMethod{343};
   using Response = NodeDirectory;
+};
+
+// A one-way message that a demoted or stopping node sends for each request, which it still serves.
+// The client prefers the other nodes for `duration`. Not sent to release 0.4.0.
+struct AvoidNodeNotice {
+  static constexpr MethodId kMethod{390};
+
+  // As in NodeDirectory::addresses.
+  std::string address;
+  Duration duration{};
 };
 
 struct ClusterFeatures {
@@ -86,6 +112,8 @@ struct ClusterFeatures {
   uint32_t upload_size = 0;
   // The low bits of the cluster's id. 0 before feature version 4.
   uint32_t fingerprint = 0;
+  // True from feature version 4. Release 0.4.0 gets neither this nor the fingerprint.
+  bool has_acls = false;
 };
 
 struct GetClusterFeaturesRequest {

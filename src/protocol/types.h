@@ -94,6 +94,45 @@ enum class FileType : uint8_t {
 inline constexpr uint8_t kAccessRead = 4;
 inline constexpr uint8_t kAccessWrite = 2;
 inline constexpr uint8_t kAccessExecute = 1;
+inline constexpr uint8_t kAccessAll = kAccessRead | kAccessWrite | kAccessExecute;
+
+// With the values of Linux.
+enum class AclTag : uint8_t {
+  kOwner = 1,
+  kUser = 2,
+  kOwningGroup = 4,
+  kGroup = 8,
+  kMask = 16,
+  kOthers = 32,
+};
+
+struct AclEntry {
+  AclTag tag = AclTag::kOwner;
+  // The user or group of a named entry, and otherwise 0.
+  uint32_t id = 0;
+  // An access mask.
+  uint8_t rights = 0;
+
+  [[nodiscard]] bool is_named() const { return tag == AclTag::kUser || tag == AclTag::kGroup; }
+  friend auto operator<=>(const AclEntry&, const AclEntry&) = default;
+};
+
+// Ascending. See protocol/acl.h.
+using Acl = std::vector<AclEntry>;
+
+// What the POSIX ACLs of an inode add to its mode.
+struct InodeAcls {
+  // The access ACL's entries for named users, the owning group and named groups. If there are any,
+  // the group bits of the mode are their mask.
+  Acl masked_entries;
+  // Directories only.
+  Acl default_acl;
+
+  [[nodiscard]] size_t get_entry_count() const {
+    return masked_entries.size() + default_acl.size();
+  }
+  friend bool operator==(const InodeAcls&, const InodeAcls&) = default;
+};
 
 struct Attributes {
   InodeId inode;
@@ -120,6 +159,8 @@ struct Attributes {
   bool has_partial_times = false;
   // Set for a client that is limited to a subdirectory.
   Capability capability;
+  // From feature version 4.
+  InodeAcls acls;
 };
 
 // Capability that a session passed the permission check of an open. It stays valid after a chmod.

@@ -28,8 +28,9 @@ class Group {
   // kMaximumPayloadSize. Indexes increase, with gaps for Raft's own entries. The entry is written
   // and sent from a callback that this call defers; a caller may itself be a deferred callback.
   virtual LogIndex propose_entry(Bytes payload) = 0;
-  // True while too many proposed bytes are uncommitted or unapplied. The proposer must then admit
-  // no new work; it checks again after on_commit, apply_entry or on_leadership_lost.
+  // True while too many proposed bytes are uncommitted or unapplied, or the log has a backlog. The
+  // proposer must then admit no new work; it checks again after on_commit, apply_entry or
+  // on_leadership_lost.
   [[nodiscard]] virtual bool is_congested() const = 0;
 
   // ReadIndex. Succeeds when a round that started after the task did has shown that no later term

@@ -38,6 +38,10 @@ struct HostOptions {
   const DiskMonitor* disk_monitor = nullptr;
   // Called in each tick. A partly connected lane leads only if no other voter can.
   std::function<bool()> is_partly_connected = [] { return false; };
+  // Called in each tick. A demoted lane too leads only if no other voter can.
+  std::function<bool()> is_demoted = [] { return false; };
+  // Called in each tick, with the time by which it is late.
+  std::function<void(Duration)> on_tick_delay = [](Duration) {};
   // See DowntimeMarker.
   Disk* volatile_disk = nullptr;
 };

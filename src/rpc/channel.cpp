@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "rpc/lane_load.h"
 #include "rpc/relay.h"
 #include "runtime/test_hooks.h"
 
@@ -24,6 +25,8 @@ constexpr int kMaximumSilenceDoublings = 2;
 constexpr Duration kSlowPeerDuration = 2s;
 // Consensus has few connections and must resume soon after a partition, so its timeout is constant.
 constexpr int kSilenceTimeoutsPerConsensusConnection = 4;
+// Bounds ChannelEnvironment::waits_for_accepted_connections.
+constexpr Duration kAcceptedConnectionTimeout = 10s;
 constexpr Duration kMinimumReconnectDelay = 5ms;
 constexpr Duration kMaximumReconnectDelay = 100ms;
 // One-way messages have no responses that would prove that their connection works.
@@ -114,6 +117,7 @@ Status Channel::send_frame(FrameHeader header, SplicedString frame) {
   if (!connection_) {
     if (failure_ && environment_.loop.get_time() < next_connect_time_) return make_error(*failure_);
     connection_ = environment_.network.connect_to(address_, lane_);
+    connect_time_ = environment_.loop.get_time();
     connection_->start_receiving(
         {.on_frame = [this](const Bytes& received) { receive_frame(received); },
          .on_close = [this](const Error& cause) { handle_close(cause); },
@@ -131,6 +135,8 @@ Status Channel::send_frame(FrameHeader header, SplicedString frame) {
     return make_error(ErrorCode::kUnavailable, "the send buffer to {} is full", address_);
   }
   header.wall_time = environment_.loop.get_wall_time();
+  header.interactive_hop_count =
+      environment_.server.get_load().get_interactive_hops(*connection_, environment_.loop);
   write_frame_header(header, frame.text);
   if (pacer_) {
     pacer_->send_frame(header, std::move(frame));
@@ -257,6 +263,9 @@ void Channel::handle_tick() {
     silent_tick_count_ = 0;
   } else if (connection_ && connection_->get_received_byte_count() != received_byte_count_) {
     received_byte_count_ = connection_->get_received_byte_count();
+    silent_tick_count_ = 0;
+  } else if (environment_.waits_for_accepted_connections && is_accepted() &&
+             now - connect_time_ < kAcceptedConnectionTimeout) {
     silent_tick_count_ = 0;
   } else if (failure_ || now >= probe_pause_end_time_) {
     // After a late tick the peer's answer may be waiting unread in the socket.

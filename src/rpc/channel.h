@@ -27,6 +27,8 @@ struct ChannelEnvironment {
   Duration probe_pause;
   size_t maximum_unsent_bytes;
   const std::function<void()>& on_late_answer;
+  // While true, the silence of a new connection that the peer's host has accepted is no failure.
+  bool waits_for_accepted_connections = false;
 };
 
 // A lazily connected, automatically reconnected path to one lane of one node. While calls are
@@ -78,6 +80,8 @@ class Channel {
   // Applies the health that another node has observed. Outstanding calls to an unhealthy peer fail
   // at the end of the current tick, unless data arrives during it.
   void assume_health(bool is_peer_healthy);
+  // See Connection::is_accepted.
+  [[nodiscard]] bool is_accepted() const { return connection_ && connection_->is_accepted(); }
   // Has an empty name while the channel is not connected.
   [[nodiscard]] PeerIdentity get_peer_identity() const {
     return connection_ ? connection_->get_peer_identity() : PeerIdentity();
@@ -170,6 +174,7 @@ class Channel {
   // The latest failure, until the peer next answers.
   std::optional<Error> failure_;
   bool is_peer_untrusted_ = false;
+  TimePoint connect_time_;
   std::optional<Backoff> reconnect_backoff_;
   TimePoint next_connect_time_;
   TimerId idle_timer_;

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "rpc/lane_load.h"
 #include "rpc/relay.h"
 
 namespace reelfs::rpc {
@@ -50,6 +51,11 @@ Endpoint::~Endpoint() { cancel_handlers(); }
 void Endpoint::set_admission_check(AdmissionCheck check) {
   server_->set_admission_check(std::move(check));
   for (auto& [key, channel] : channels_) static_cast<void>(channel.disconnect_refused_peer());
+}
+
+void Endpoint::report_interactive_call() {
+  server_->get_load().record_interactive_hops(kMaximumInteractiveHopCount + 1,
+                                              channel_environment_.loop.get_time());
 }
 
 Channel& Endpoint::get_channel(const std::string& address, LaneIndex lane,

@@ -63,6 +63,12 @@ class Endpoint {
     return channel_environment_.silence_timeout;
   }
   void set_silence_timeout(Duration timeout) { channel_environment_.silence_timeout = timeout; }
+  // See ChannelEnvironment::waits_for_accepted_connections.
+  void set_waits_for_accepted_connections(bool waits) {
+    channel_environment_.waits_for_accepted_connections = waits;
+  }
+  // Tells the servers that the calls of the next moment are interactive; see LaneLoad.
+  void report_interactive_call();
   ClusterClock& get_clock() { return clock_; }
   [[nodiscard]] std::optional<LaneIndex> get_lane() const { return options_.lane; }
   [[nodiscard]] size_t get_accepted_connection_count() const {

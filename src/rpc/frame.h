@@ -19,6 +19,11 @@ using CallId = StrongId<struct CallIdTag, uint64_t>;
 // The call id of a one-way message whose sender accepts messages on the same connection.
 inline constexpr CallId kAcceptsReplies{1};
 
+// A gateway, a leader and a follower.
+inline constexpr uint8_t kMaximumInteractiveHopCount = 3;
+// A client or a connection with this many requests in flight is not interactive.
+inline constexpr size_t kBacklogRequestCount = 16;
+
 enum class FrameKind : uint8_t { kRequest, kResponse, kMessage, kProbe, kProbeReply };
 
 struct FrameHeader {
@@ -26,6 +31,8 @@ struct FrameHeader {
   MethodId method;
   CallId call;
   WallTime wall_time;
+  // See LaneLoad.
+  uint8_t interactive_hop_count = 0;
 };
 
 // Returns a frame with space for the header and an empty payload.

@@ -14,6 +14,8 @@
 
 namespace reelfs::rpc {
 
+inline constexpr Duration kClockAgreementTolerance = 200ms;
+
 // The pointers are valid for the whole call.
 struct CallContext {
   const PeerIdentity* identity = nullptr;
@@ -22,6 +24,15 @@ struct CallContext {
   std::any* connection_state = nullptr;
   // Set for a remote request, and for a one-way message whose sender accepts replies.
   const ReplyPath* reply_path = nullptr;
+  TransportVersion transport_version = kNewestTransportVersion;
+  // Since this time, the own clock has lost at most kClockAgreementTolerance against the times in
+  // the peer's requests. A clock that stops, as in a paused virtual machine, thereby restarts it.
+  TimePoint clock_agreement_time = TimePoint::max();
+
+  // True for a request of release 0.4.0, which refuses a response with a field of a later one.
+  [[nodiscard]] bool is_from_previous_release() const {
+    return transport_version == kOldestTransportVersion;
+  }
 };
 
 class ServerConnection;

@@ -1,9 +1,12 @@
 #include "rpc/server.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "rpc/duplicate_filter.h"
 #include "rpc/frame_pacer.h"
 #include "rpc/request_scheduler.h"
+#include "rpc/request_throttle.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::rpc {
@@ -17,12 +20,14 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
       : server_(server),
         identity_(connection->get_peer_identity()),
         peer_address_(connection->get_peer_address()),
+        transport_version_(connection->get_transport_version()),
         connection_(std::move(connection)) {}
 
   void start_receiving(Position position) {
     position_ = position;
     reply_path_ = ReplyPath(weak_from_this());
     if (identity_.role == PeerRole::kClient) count_client_connection();
+    if (identity_.role != PeerRole::kNode) throttle_.emplace(server_.loop_, *server_.load_);
     check_admission();
     connection_->start_receiving({.on_frame = [this](const Bytes& frame) { receive_frame(frame); },
                                   .on_close = [this](const Error&) { close_connection(); }});
@@ -38,6 +43,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
       if (--usage_->connection_count == 0) server_.client_usages_.erase(identity_.name);
       usage_ = nullptr;
     }
+    throttle_.reset();
     pacer_.reset();
     connection_.reset();
     server_.connections_.erase(position_);
@@ -51,7 +57,9 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   [[nodiscard]] CallContext get_context(const FrameHeader& header) {
     const bool accepts_replies =
         header.kind == FrameKind::kRequest || header.call == kAcceptsReplies;
-    return {&identity_, &peer_address_, &handler_state_, accepts_replies ? &reply_path_ : nullptr};
+    return {&identity_,         &peer_address_,
+            &handler_state_,    accepts_replies ? &reply_path_ : nullptr,
+            transport_version_, clock_agreement_time_};
   }
 
   bool try_send_message(MethodId method, SplicedString frame) {
@@ -72,6 +80,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     --request_count_;
     request_bytes_ -= call.charged_bytes;
     if (!connection_) return;
+    if (throttle_) throttle_->finish_request();
     send_frame({FrameKind::kResponse, call.header.method, call.header.call}, std::move(response));
     update_flow_control();
   }
@@ -123,6 +132,12 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
       return;
     }
     if (header.has_value()) pacer_->record_received_frame(*header, frame);
+    if (header.has_value() && header->interactive_hop_count > 0) {
+      server_.load_->record_interactive_hops(header->interactive_hop_count,
+                                             server_.loop_.get_time());
+    }
+    if (header.has_value() && header->kind == FrameKind::kRequest)
+      compare_clocks(header->wall_time);
     // The header of the reply tells a caller of another version which version this server uses.
     if (!header.has_value() || header->kind == FrameKind::kProbe) {
       ++server_.probe_count_;
@@ -131,10 +146,24 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
       if (header->kind != FrameKind::kRequest) {
         dispatch_call(*header, frame);
       } else if (admit_request(header->call, frame.size())) {
-        start_or_queue_request(*header, frame);
+        throttle_request(*header, frame);
       }
     }
     update_flow_control();
+  }
+
+  // A delayed frame or a step of the peer's clock can only restart the agreement needlessly.
+  void compare_clocks(WallTime sent_time) {
+    const TimePoint now = server_.loop_.get_time();
+    // The limits exclude an overflow.
+    const Duration offset =
+        now.time_since_epoch() -
+        std::clamp(sent_time.time_since_epoch(), Duration::min() / 2, Duration::max() / 2);
+    if (!largest_clock_offset_ || offset + kClockAgreementTolerance < *largest_clock_offset_) {
+      clock_agreement_time_ = now;
+      largest_clock_offset_ = offset;
+    }
+    largest_clock_offset_ = std::max(*largest_clock_offset_, offset);
   }
 
   bool admit_request(CallId call, size_t frame_size) {
@@ -152,14 +181,26 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     return true;
   }
 
+  // Unknown methods share one turn, so that a peer cannot invent more.
+  [[nodiscard]] MethodId get_queue_key(const FrameHeader& header) const {
+    return server_.find_handler(header.method, header.kind) != nullptr ? header.method : MethodId();
+  }
+
+  void throttle_request(const FrameHeader& header, const Bytes& frame) {
+    if (!throttle_ || throttle_->try_start_request()) {
+      start_or_queue_request(header, frame);
+      return;
+    }
+    throttle_->queue_request(get_queue_key(header),
+                             [this, header, frame] { start_or_queue_request(header, frame); });
+  }
+
   void start_or_queue_request(const FrameHeader& header, const Bytes& frame) {
     if (server_.scheduler_->try_join_batch()) {
       dispatch_call(header, frame);
       return;
     }
-    // Unknown methods share one turn, so that a peer cannot invent more.
-    const bool is_known = server_.find_handler(header.method, header.kind) != nullptr;
-    server_.scheduler_->queue_request(is_known ? header.method : MethodId(), this,
+    server_.scheduler_->queue_request(get_queue_key(header), this,
                                       [self = shared_from_this(), header, frame] {
                                         if (self->connection_) self->dispatch_call(header, frame);
                                       });
@@ -225,16 +266,22 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   Position position_;
   PeerIdentity identity_;
   std::string peer_address_;
+  TransportVersion transport_version_;
   // Both are null after the connection has closed.
   std::unique_ptr<Connection> connection_;
   std::shared_ptr<FramePacer> pacer_ =
       std::make_shared<FramePacer>(server_.loop_, *connection_, ConnectionSide::kServer);
+  // Set for a client or an administrator while the connection is open.
+  std::optional<RequestThrottle> throttle_;
   DuplicateFilter duplicate_filter_;
   // Includes the waiting requests.
   size_t request_count_ = 0;
   size_t request_bytes_ = 0;
   // A time since which the caller has been waiting and nothing was sent.
   std::optional<TimePoint> silence_start_time_;
+  TimePoint clock_agreement_time_ = TimePoint::max();
+  // The own monotonic clock minus the peer's wall clock, since clock_agreement_time_.
+  std::optional<Duration> largest_clock_offset_;
   bool is_paused_ = false;
   TimerId pause_timer_;
   std::optional<Error> refusal_;
@@ -282,6 +329,7 @@ Server::Server(const ConnectionLimits& limits, Duration heartbeat_interval)
     : loop_(get_loop()),
       limits_(limits),
       heartbeat_interval_(heartbeat_interval),
+      load_(std::make_unique<LaneLoad>()),
       scheduler_(std::make_unique<RequestScheduler>()) {}
 
 Server::~Server() {

@@ -28,6 +28,7 @@ struct ConnectionLimits {
 // Returns the error with which the requests of a peer are refused, if any.
 using AdmissionCheck = std::function<Status(const Connection&)>;
 
+class LaneLoad;
 class RequestScheduler;
 
 class Server {
@@ -54,6 +55,7 @@ class Server {
   [[nodiscard]] uint64_t count_calls(MethodId begin, MethodId end) const;
   // Omits the methods without calls. Probes are counted as kProbeMethod.
   [[nodiscard]] std::map<MethodId, uint64_t> count_calls_by_method() const;
+  LaneLoad& get_load() { return *load_; }
   TaskScope& get_handler_scope() { return handler_scope_; }
 
  private:
@@ -75,6 +77,7 @@ class Server {
   std::map<std::string, ClientUsage> client_usages_;
   size_t client_connection_count_ = 0;
   uint64_t probe_count_ = 0;
+  std::unique_ptr<LaneLoad> load_;
   std::unique_ptr<RequestScheduler> scheduler_;
   TaskScope handler_scope_;
 };

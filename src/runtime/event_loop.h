@@ -20,6 +20,8 @@ class EventLoop {
 
   [[nodiscard]] virtual TimePoint get_time() const = 0;
   [[nodiscard]] virtual WallTime get_wall_time() const = 0;
+  // The total duration of the finished iterations, without the waits between them.
+  [[nodiscard]] virtual Duration get_busy_time() const = 0;
   // Not suitable for secrets; see Process::generate_secret.
   virtual uint64_t generate_random() = 0;
 

@@ -59,6 +59,9 @@ class Connection {
   // True if output has been backlogged at this call and at the previous one, and the peer's host
   // has acknowledged part of it in between.
   [[nodiscard]] virtual bool poll_send_progress() { return false; }
+  // True once the peer's host has accepted an outgoing connection, even before the handshake. The
+  // peer's process may be paused.
+  [[nodiscard]] virtual bool is_accepted() const { return false; }
   // While paused, on_frame is not called and the peer's send buffer fills.
   virtual void set_receiving_paused(bool is_paused) = 0;
   // Has an empty name until the handshake has finished.

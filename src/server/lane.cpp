@@ -1,7 +1,9 @@
 #include "server/lane.h"
 
 #include "controller/health/load_reporter.h"
+#include "gateway/access/client_access.h"
 #include "gateway/native/native_front_end.h"
+#include "gateway/quota_view.h"
 #include "metadata/handlers.h"
 #include "server/peer_versions.h"
 
@@ -13,6 +15,8 @@ constexpr MethodId kFirstFileSystemMethod{300};
 constexpr MethodId kFirstShardMethod{400};
 constexpr MethodId kFirstRoutedMethod{1300};
 constexpr MethodId kRoutedMethodEnd{2000};
+// A busy lane delays its timers by less than this.
+constexpr Duration kMinimumLoopLag = 20ms;
 
 Status check_not_revoked(const ClusterMap& map, const PeerIdentity& identity) {
   if (!is_revoked(map.revocations, identity)) return {};
@@ -50,9 +54,11 @@ Lane::Lane(NodeContext& context, LaneIndex index)
                         [this] { return get_usage(); });
   }
   endpoint_.register_handler<GetUsageRequest>(
-      PeerRole::kClient, [this](GetUsageRequest, rpc::CallContext) { return get_usage(); });
+      PeerRole::kClient,
+      [this](GetUsageRequest, rpc::CallContext call) { return get_export_usage(call); });
   endpoint_.register_handler<ListNodesRequest>(
-      PeerRole::kClient, [this](ListNodesRequest, rpc::CallContext) { return list_nodes(); });
+      PeerRole::kClient,
+      [this](ListNodesRequest, rpc::CallContext call) { return list_nodes(call); });
 }
 
 void Lane::install_map(std::shared_ptr<const ClusterMap> map) {
@@ -74,6 +80,8 @@ controller::NodeStatus Lane::get_status() const {
     status.connection_count += nfs_server_->get_connection_count();
   }
   if (replica_supervisor_) status.replicas = replica_supervisor_->get_replica_statuses();
+  for (controller::ReplicaStatus& replica : status.replicas)
+    replica.trash = metadata_service_->get_trash_size(replica.group.shard);
   return status;
 }
 
@@ -93,6 +101,17 @@ std::vector<DivergentReplica> Lane::list_divergent_replicas() const {
 
 size_t Lane::transfer_leaderships() {
   return replica_supervisor_ ? replica_supervisor_->transfer_leaderships() : 0;
+}
+
+bool Lane::poll_lease_release() {
+  if (!std::exchange(has_started_lease_release_, true))
+    lease_release_.spawn_task(gateway_.get_broker().release_registration());
+  return lease_release_.is_empty();
+}
+
+void Lane::set_demotion(Duration remaining_time) {
+  is_demoted_ = remaining_time > Duration();
+  gateway_.set_avoidance_duration(remaining_time);
 }
 
 // A lane learns of broken links only from its own calls, but they affect every lane of the node.
@@ -120,6 +139,9 @@ void Lane::start_metadata_services() {
     tasks_.spawn_task(router_.call_leader(
         kControllerShard, controller::ReportSilentPeerRequest{context_.options.node, peer}));
   };
+  const auto record_tick_delay = [this](Duration delay) {
+    if (delay >= kMinimumLoopLag) loop_lag_ += delay;
+  };
   storage::ReplicaSet& replicas = replicas_.emplace(
       *context_.storage, endpoint_,
       raft::HostOptions{.node = options.node,
@@ -132,6 +154,8 @@ void Lane::start_metadata_services() {
                         .restored_disk_limit = map_holder_.get_map().get_restored_disk_limit(),
                         .disk_monitor = &context_.get_disk_monitor(),
                         .is_partly_connected = [this] { return is_node_partly_connected(); },
+                        .is_demoted = [this] { return is_demoted_; },
+                        .on_tick_delay = record_tick_delay,
                         .volatile_disk = &context_.process.get_volatile_disk()});
   replicas.add_observer({.on_gained = [this](const auto&) { ++won_election_count_; }});
   metadata_service_.emplace(replicas, router_, directory_router_, chunk_client_, options.metadata);
@@ -175,11 +199,29 @@ Task<Result<FileSystemUsage>> Lane::get_usage() {
       .available_bytes = own_usage.available_bytes / map.replica_count * node_count};
 }
 
-Task<Result<NodeDirectory>> Lane::list_nodes() {
+Task<Result<FileSystemUsage>> Lane::get_export_usage(rpc::CallContext call) {
+  const ClusterMap& map = map_holder_.get_map();
+  const bool is_from_previous_release = call.is_from_previous_release();
+  std::optional<InodeId> export_root = kRootInode;
+  if (!map.quotas.empty() && call.identity->role == PeerRole::kClient) {
+    const auto access =
+        gateway::ClientAccess::create_access(map, *call.identity, *call.peer_address);
+    export_root = access ? std::optional(access->get_export_root()) : std::nullopt;
+  }
+  CO_ASSIGN_OR_RETURN(FileSystemUsage usage, co_await get_usage());
+  if (!export_root) co_return usage;
+  CO_ASSIGN_OR_RETURN(usage, co_await gateway::apply_export_quotas(
+                                 router_, gateway_.get_namespace_reader(), *export_root, usage));
+  if (is_from_previous_release) usage.free_inode_count.reset();
+  co_return usage;
+}
+
+Task<Result<NodeDirectory>> Lane::list_nodes(rpc::CallContext call) {
   const ClusterMap& map = map_holder_.get_map();
   NodeDirectory directory{.metadata_lane_count = map.metadata_lane_count,
                           .data_lane_count = map.data_lane_count,
                           .name_hash_key = map.name_hash_key};
+  if (!call.is_from_previous_release()) directory.name_hash_version = map.name_hash_version;
   std::vector<uint32_t> address_indexes;
   for (const NodeInfo& node : map.nodes) {
     address_indexes.push_back(directory.addresses.size());

@@ -44,6 +44,12 @@ class Lane {
   [[nodiscard]] std::vector<DivergentReplica> list_divergent_replicas() const;
   // See ReplicaSupervisor::transfer_leaderships.
   size_t transfer_leaderships();
+  // The first call starts LeaseBroker::release_registration. Returns whether that has finished.
+  bool poll_lease_release();
+  // Returns the time that a metadata lane has lost since the previous call.
+  Duration take_loop_lag() { return std::exchange(loop_lag_, {}); }
+  // Unless `remaining_time` is zero, the lane avoids leaderships and redirects its mounts.
+  void set_demotion(Duration remaining_time);
 
  private:
   bool is_node_partly_connected();
@@ -51,12 +57,16 @@ class Lane {
   void start_metadata_services();
   void start_data_services();
   Task<Result<FileSystemUsage>> get_usage();
-  Task<Result<NodeDirectory>> list_nodes();
+  Task<Result<FileSystemUsage>> get_export_usage(rpc::CallContext call);
+  Task<Result<NodeDirectory>> list_nodes(rpc::CallContext call);
 
   NodeContext& context_;
   LaneIndex index_;
   uint64_t won_election_count_ = 0;
   bool is_partly_connected_ = false;
+  bool is_demoted_ = false;
+  bool has_started_lease_release_ = false;
+  Duration loop_lag_{};
   rpc::Endpoint endpoint_;
   ClusterMapHolder map_holder_;
   ShardRouter router_;
@@ -73,6 +83,7 @@ class Lane {
   std::optional<chunk::ChunkMaintenance> chunk_maintenance_;
   gateway::Gateway gateway_;
   std::optional<nfs::Server> nfs_server_;
+  TaskScope lease_release_;
   TaskScope tasks_;
 };
 

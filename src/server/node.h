@@ -38,8 +38,9 @@ class Node {
   virtual void collect_activity(std::function<void(NodeActivity)> on_result) = 0;
   // Replaces NodeOptions::data_disks, and opens the disks again that have failed repeatedly.
   virtual void set_data_disks(std::vector<std::string> paths) = 0;
-  // Passes the node's leaderships to other replicas, so that stopping it stalls no request. Calls
-  // `on_finished` from one of the node's loops when none is left, or after two seconds.
+  // Passes the node's leaderships to other replicas and releases its clients' leases, so that
+  // stopping it stalls no request. Calls `on_finished` from one of the node's loops when that is
+  // done, or after two seconds.
   virtual void hand_over_leaderships(Callback on_finished) = 0;
 };
 

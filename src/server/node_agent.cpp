@@ -1,5 +1,7 @@
 #include "server/node_agent.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "runtime/test_hooks.h"
@@ -19,6 +21,9 @@ constexpr Duration kManifestTimeout = 500ms;
 constexpr Duration kPeerMapTimeout = 1s;
 // A removed node serves as a gateway until every client has refreshed its list of nodes.
 constexpr Duration kRemovedNodeLifetime = 2min;
+// How long clients avoid a node that is stopping.
+constexpr Duration kShutdownAvoidanceDuration = 5s;
+constexpr Duration kLagSampleInterval = 1s;
 // The log measures the disk this often.
 constexpr Duration kWriteLimitInterval = 250ms;
 // For a full cluster before feature version 4, in which no node reports its limit.
@@ -36,8 +41,9 @@ NodeAgent::NodeAgent(NodeContext& context, std::span<LaneSlot> lanes, DataDiskSe
       manifest_pool_(context.process.create_worker_pool("manifest", 1)),
       start_time_(get_loop().get_time()) {
   router_.get_endpoint().register_handler<GetNodeStatusRequest>(
-      PeerRole::kAdministrator,
-      [this](GetNodeStatusRequest request, rpc::CallContext) { return get_status(request); });
+      PeerRole::kAdministrator, [this](GetNodeStatusRequest request, rpc::CallContext call) {
+        return get_status(request, call.is_from_previous_release());
+      });
   router_.get_endpoint().register_handler<controller::GetClusterMapRequest>(
       PeerRole::kAdministrator,
       [this](controller::GetClusterMapRequest request, rpc::CallContext call) {
@@ -59,9 +65,12 @@ NodeAgent::NodeAgent(NodeContext& context, std::span<LaneSlot> lanes, DataDiskSe
   tasks_.spawn_task(refresh_statistics());
   tasks_.spawn_task(run_reports());
   tasks_.spawn_task(update_write_limits());
+  tasks_.spawn_task(update_health());
 }
 
 Task<> NodeAgent::hand_over_leaderships() {
+  is_stopping_ = true;
+  co_await demote_lanes(kShutdownAvoidanceDuration);
   const TimePoint deadline = get_loop().get_time() + kHandOverTimeout;
   while (get_loop().get_time() < deadline) {
     const std::vector<size_t> counts =
@@ -69,6 +78,13 @@ Task<> NodeAgent::hand_over_leaderships() {
     if (std::ranges::max(counts) == 0) break;
     co_await sleep_for(kHandOverPollInterval);
   }
+  // The new leaders first ask each broker for its keys, and a recall would delay the answer.
+  std::vector<bool> completions;
+  do {
+    co_await sleep_for(kHandOverPollInterval);
+    completions =
+        co_await call_on_lanes(lanes_, [](Lane& lane) { return lane.poll_lease_release(); });
+  } while (std::ranges::count(completions, false) > 0 && get_loop().get_time() < deadline);
 }
 
 Task<Result<NodeActivity>> NodeAgent::collect_activity() {
@@ -114,10 +130,14 @@ Task<NodeStatus> NodeAgent::collect_status() {
   status.data_disks = data_disks_.get_statuses();
   status.file_system_id = context_.file_system_id;
   status.disk_usage.has_unread_range = context_.chunk_store->has_unread_range();
+  status.disk_usage.available_bytes =
+      write_limiter_.update_reported_bytes(status.disk_usage.available_bytes);
   status.disk_report = disk_report;
   write_limiter_.record_replicas(status.replicas, get_loop().get_time());
-  if (router_.get_map().feature_version >= kFeatureVersion4)
+  if (router_.get_map().feature_version >= kFeatureVersion4) {
     status.write_limit = write_limiter_.get_own_limit();
+    status.health = health_.get_health(get_loop().get_time());
+  }
   status.scrub = context_.chunk_store->get_scrub_log().get_status(get_loop().get_wall_time());
   context_.statistics.set_value(status);
   co_return status;
@@ -133,14 +153,16 @@ Task<Result<NodeStatus>> NodeAgent::measure_space() {
   co_return co_await collect_status();
 }
 
-Task<Result<NodeStatus>> NodeAgent::get_status(GetNodeStatusRequest request) {
+Task<Result<NodeStatus>> NodeAgent::get_status(GetNodeStatusRequest request, bool omits_health) {
   const NodeOptions& options = context_.options;
   if (request.cluster != options.cluster_id || request.node != options.node) {
     co_return make_error(ErrorCode::kInvalidArgument, "{} is node {} of cluster {}",
                          options.address, options.node, options.cluster_id);
   }
   co_await data_disks_.wait_for_label_checks();
-  co_return co_await collect_status();
+  NodeStatus status = co_await collect_status();
+  if (omits_health) status.health = {};
+  co_return status;
 }
 
 Task<Result<std::optional<ClusterMap>>> NodeAgent::get_map(MapVersion known_version,
@@ -186,6 +208,38 @@ Task<> NodeAgent::update_write_limits() {
   }
 }
 
+Task<> NodeAgent::update_health() {
+  bool was_demoted = false;
+  while (true) {
+    co_await sleep_for(kLagSampleInterval);
+    const std::vector<Duration> lags =
+        co_await call_on_lanes(lanes_.first(router_.get_map().metadata_lane_count),
+                               [](Lane& lane) { return lane.take_loop_lag(); });
+    const TimePoint now = get_loop().get_time();
+    // One late lane has a hot shard, which would be as slow on another node.
+    health_.record_lag(std::ranges::min(lags), now);
+    health_.record_connectivity(context_.partly_connected_lane_count > 0, now);
+    const controller::NodeHealth health = health_.get_health(now);
+    if (!health.is_demoted && !was_demoted) continue;
+    if (!was_demoted) {
+      record_coverage("server.node_demoted");
+      spdlog::warn("this node is demoted, because {}: loop_lag_ms={}",
+                   describe_demotion_cause(health.cause), health.loop_lag / 1ms);
+    } else if (!health.is_demoted) {
+      spdlog::info("this node is no longer demoted");
+    }
+    was_demoted = health.is_demoted;
+    if (!is_stopping_) co_await demote_lanes(health_.get_remaining_hold_time(now));
+  }
+}
+
+Task<> NodeAgent::demote_lanes(Duration remaining_time) {
+  co_await call_on_lanes(lanes_, [remaining_time](Lane& lane) {
+    lane.set_demotion(remaining_time);
+    return true;
+  });
+}
+
 Task<> NodeAgent::run_reports() {
   while (true) {
     const TimePoint next_report_time =
@@ -222,8 +276,16 @@ Task<Result<controller::ClusterSummary>> NodeAgent::call_controller(controller::
       kControllerShard, controller::ReportNodeRequest{std::move(report)}, timeout);
   CO_RETURN_IF_ERROR(response);
   write_limiter_.record_cluster_limit(response->write_limit, get_loop().get_time());
+  health_.record_peers(response->peer_health, get_loop().get_time());
+  if (response->trash_pressure != router_.get_trash_pressure()) {
+    co_await call_on_lanes(lanes_, [pressure = response->trash_pressure](Lane& lane) {
+      lane.get_router().set_trash_pressure(pressure);
+      return true;
+    });
+  }
   co_await install_disk_summary(std::move(response->disks));
   if (response->silent_nodes != silent_nodes_) {
+    health_.record_silent_nodes(response->silent_nodes, silent_nodes_, get_loop().get_time());
     silent_nodes_ = std::move(response->silent_nodes);
     co_await call_on_lanes(lanes_, [nodes = silent_nodes_](Lane& lane) {
       lane.get_router().set_silent_nodes(nodes);

@@ -27,12 +27,15 @@ class NodeAgent {
  private:
   Task<controller::NodeStatus> collect_status();
   Task<Result<controller::NodeStatus>> measure_space();
-  Task<Result<controller::NodeStatus>> get_status(GetNodeStatusRequest request);
+  Task<Result<controller::NodeStatus>> get_status(GetNodeStatusRequest request, bool omits_health);
   Task<Result<std::optional<ClusterMap>>> get_map(MapVersion known_version, PeerRole role);
 
   Task<Result<std::vector<DivergentReplica>>> list_divergent_replicas();
   Task<> refresh_statistics();
   Task<> update_write_limits();
+  Task<> update_health();
+  // See Lane::set_demotion.
+  Task<> demote_lanes(Duration remaining_time);
   Task<> run_reports();
   // Returns the newer map that the controller, or else another node, has.
   Task<std::optional<ClusterMap>> send_report();
@@ -53,6 +56,8 @@ class NodeAgent {
   WorkerPool& manifest_pool_;
   TimePoint start_time_;
   WriteLimiter write_limiter_{start_time_};
+  controller::NodeHealthClassifier health_;
+  bool is_stopping_ = false;
   // The map that the data directory should have, until it has been stored.
   std::shared_ptr<const ClusterMap> unstored_map_;
   // Of the last write of the manifest, whether it succeeded or not.

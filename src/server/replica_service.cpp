@@ -7,24 +7,6 @@ namespace {
 
 constexpr Duration kMaximumRequestWaitTime = 10s;
 constexpr Duration kRestartRetryDelay = 100ms;
-// A page occupies the lane for well under a millisecond.
-constexpr size_t kPageRowLimit = 1024;
-constexpr size_t kPageByteLimit = size_t{2} << 20;
-
-RowPage read_page(storage::View& view, const ScanRowsRequest& request) {
-  RowPage page{view.scan_rows(request.begin, request.end, kPageRowLimit)};
-  page.is_last = page.rows.size() < kPageRowLimit;
-  size_t byte_count = 0;
-  for (size_t index = 0; index < page.rows.size(); ++index) {
-    if (byte_count > kPageByteLimit) {
-      page.rows.resize(index);
-      page.is_last = false;
-      break;
-    }
-    byte_count += page.rows[index].value.size();
-  }
-  return page;
-}
 
 }  // namespace
 
@@ -42,6 +24,9 @@ ReplicaService::ReplicaService(ShardRouter& router, storage::ReplicaSet& replica
   register_handler<AwaitLeadershipRequest>(PeerRole::kAdministrator);
   register_handler<ShardRequest<GetLeaderStatusRequest>>(PeerRole::kAdministrator);
   register_handler<ShardRequest<ScanRowsRequest>>(PeerRole::kAdministrator);
+  register_handler<ShardRequest<SummarizeInodesRequest>>(PeerRole::kAdministrator);
+  register_handler<ShardRequest<SummarizeEntriesRequest>>(PeerRole::kAdministrator);
+  register_handler<ShardRequest<CompareBlocksRequest>>(PeerRole::kAdministrator);
   register_handler<ShardRequest<HashRowsRequest>>(PeerRole::kAdministrator);
   register_handler<ShardRequest<ProposeDigestRequest>>(PeerRole::kAdministrator);
   register_handler<GetDigestRequest>(PeerRole::kAdministrator);
@@ -83,12 +68,26 @@ Task<Result<raft::GroupStatus>> ReplicaService::handle_request(
 }
 
 Task<Result<RowPage>> ReplicaService::handle_request(ShardRequest<ScanRowsRequest> message) {
-  if (message.shard == kControllerShard) {
-    co_return make_error(ErrorCode::kNotPermitted, "the controller shard holds the cluster's keys");
-  }
   CO_ASSIGN_OR_RETURN(const auto leadership, replicas_.get_leadership(message.shard));
-  co_return co_await leadership->execute_step(
-      [&](storage::View& view) -> Result<RowPage> { return read_page(view, message.request); });
+  co_return co_await read_row_page(*leadership, std::move(message.request));
+}
+
+Task<Result<InodeSummary>> ReplicaService::handle_request(
+    ShardRequest<SummarizeInodesRequest> message) {
+  CO_ASSIGN_OR_RETURN(const auto leadership, replicas_.get_leadership(message.shard));
+  co_return co_await summarize_inodes(*leadership, std::move(message.request.begin));
+}
+
+Task<Result<EntrySummary>> ReplicaService::handle_request(
+    ShardRequest<SummarizeEntriesRequest> message) {
+  CO_ASSIGN_OR_RETURN(const auto leadership, replicas_.get_leadership(message.shard));
+  co_return co_await summarize_entries(*leadership, std::move(message.request.begin), router_);
+}
+
+Task<Result<BlockComparison>> ReplicaService::handle_request(
+    ShardRequest<CompareBlocksRequest> message) {
+  CO_ASSIGN_OR_RETURN(const auto leadership, replicas_.get_leadership(message.shard));
+  co_return co_await compare_blocks(*leadership, message.request.first_inode);
 }
 
 Task<Result<HashRowsRequest::Response>> ReplicaService::handle_request(

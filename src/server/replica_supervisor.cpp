@@ -17,10 +17,19 @@ constexpr int kChecksPerReturnDelay = 10;
 // The changes that wait for the leases of a failed node finish before its shards move again.
 constexpr int kChecksPerFallbackDelay = 3;
 constexpr int kReportIntervalsPerStorageCheck = 3;
+// In log entries. A stopping node does not wait for a successor that lacks more.
+constexpr uint64_t kMaximumSuccessorBacklog = 1024;
 
 bool is_reachable(const raft::GroupStatus& status, NodeId node) {
   return std::ranges::any_of(status.followers, [&](const raft::FollowerStatus& follower) {
     return follower.member.node == node && follower.is_reachable;
+  });
+}
+
+bool is_nearly_current(const raft::GroupStatus& status, NodeId node) {
+  return std::ranges::any_of(status.followers, [&](const raft::FollowerStatus& follower) {
+    return follower.member.node == node &&
+           follower.match_index.value + kMaximumSuccessorBacklog >= status.commit_index.value;
   });
 }
 
@@ -72,10 +81,18 @@ size_t ReplicaSupervisor::transfer_leaderships() {
   size_t count = 0;
   for (const raft::GroupStatus& status : replicas_.get_host().get_group_statuses()) {
     if (status.role != raft::Role::kLeader || status.configuration.voters.size() == 1) continue;
-    // After a refusal the caller asks again.
-    static_cast<void>(
-        replicas_.get_host().find_group(status.shard)->transfer_leadership(std::nullopt));
     ++count;
+    auto& group = *replicas_.get_host().find_group(status.shard);
+    // Any other successor would pass the leadership on again.
+    if (const ShardInfo* shard = router_.get_map().find_shard(status.shard);
+        shard != nullptr && shard->replicas.size() > 1) {
+      const NodeId successor = shard->replicas.front() == options_.node
+                                   ? choose_fallback_leader(router_.get_map(), *shard)
+                                   : shard->replicas.front();
+      if (is_nearly_current(status, successor) && group.transfer_leadership(successor)) continue;
+    }
+    // After a refusal the caller asks again.
+    static_cast<void>(group.transfer_leadership(std::nullopt));
   }
   return count;
 }

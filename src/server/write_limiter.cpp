@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "controller/capacity/target_table.h"
+
 namespace reelfs::server {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr uint64_t kMinimumShardBytesPerSecond = 4096;
 // A shorter shortage may be garbage. Changes use about a ninth of the margin in this time.
 constexpr Duration kMarginExhaustionDelay = 30s;
 constexpr Duration kClusterLimitLifetime = 15s;
+// The log of a full disk grows and shrinks by less than this part of LogOptions::low_space_bytes.
+constexpr uint64_t kRecoveryMarginDivisor = 8;
 
 }  // namespace
 
@@ -35,6 +39,7 @@ void WriteLimiter::record_space(const raft::SpaceMeasurement& space, TimePoint n
   // The output of a compaction fits without the reserve.
   const uint64_t margin_bytes = space.reserve_bytes + space.low_space_bytes / 2;
   if (space.usable_bytes >= margin_bytes) above_margin_time_ = now;
+  recovery_margin_bytes_ = space.low_space_bytes / kRecoveryMarginDivisor;
   own_limit_ = {};
   if (replicas_.empty() || space.usable_bytes >= space.reserve_bytes + kUnlimitedAvailableBytes)
     return;
@@ -57,6 +62,12 @@ void WriteLimiter::record_space(const raft::SpaceMeasurement& space, TimePoint n
 void WriteLimiter::record_cluster_limit(const WriteLimit& limit, TimePoint now) {
   cluster_limit_ = limit;
   cluster_limit_expiry_time_ = now + kClusterLimitLifetime;
+}
+
+uint64_t WriteLimiter::update_reported_bytes(uint64_t available_bytes) {
+  is_disk_full_ = available_bytes <
+                  controller::kMinimumWritableBytes + (is_disk_full_ ? recovery_margin_bytes_ : 0);
+  return is_disk_full_ ? 0 : available_bytes;
 }
 
 WriteLimit WriteLimiter::get_effective_limit(TimePoint now) const {

@@ -24,6 +24,10 @@ class WriteLimiter {
   // It protects the followers on other nodes, and expires if the controller does not renew it.
   void record_cluster_limit(const WriteLimit& limit, TimePoint now);
 
+  // Returns what the node reports instead of the chunk store's `available_bytes`. That is zero from
+  // when the disk is full until it has a margin, which deletions use before they free any space.
+  [[nodiscard]] uint64_t update_reported_bytes(uint64_t available_bytes);
+
   // The limit that this node's disk needs.
   [[nodiscard]] const WriteLimit& get_own_limit() const { return own_limit_; }
   // The limit for the shards that this node leads.
@@ -39,6 +43,8 @@ class WriteLimiter {
   WriteLimit own_limit_;
   // When the disk last had its margin.
   TimePoint above_margin_time_;
+  uint64_t recovery_margin_bytes_ = 0;
+  bool is_disk_full_ = false;
   WriteLimit cluster_limit_;
   TimePoint cluster_limit_expiry_time_;
 };

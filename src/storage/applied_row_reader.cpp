@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/test_hooks.h"
+#include "runtime/wait_for_all.h"
 
 namespace reelfs::storage {
 namespace {
@@ -12,6 +13,9 @@ constexpr size_t kMaximumScanPageBytes = size_t{4} << 20;
 // A step whose keys differ in each run never uses what it loads. After this many wasted loads it
 // reads the disk on the event loop, which guarantees that it finishes.
 constexpr int kMaximumWastedLoads = 8;
+// A thread has one disk read outstanding. One step leaves most readers to the other steps.
+constexpr size_t kMaximumPrefetchThreadCount = 4;
+constexpr size_t kMinimumPrefetchBatchSize = 16;
 
 }  // namespace
 
@@ -60,10 +64,44 @@ void AppliedRowReader::append_cursors(std::string_view begin, std::string_view e
   cursors.push_back(std::make_unique<StoreCursor>(*this, std::move(request)));
 }
 
+void AppliedRowReader::add_prefetch_key(std::string_view key) {
+  std::string stored_key = rows_->key_prefix + std::string(key);
+  if (!loaded_->values.contains(stored_key))
+    loaded_->prefetch_keys.push_back(std::move(stored_key));
+}
+
+Task<Status> AppliedRowReader::load_prefetch_keys(WorkerPool& pool) {
+  record_coverage("storage.rows_prefetched");
+  std::vector<std::string> keys = std::exchange(loaded_->prefetch_keys, {});
+  // The keys of one table block then belong to one batch.
+  std::ranges::sort(keys);
+  const size_t batch_size =
+      std::max(kMinimumPrefetchBatchSize, (keys.size() / kMaximumPrefetchThreadCount) + 1);
+  std::vector<Task<Status>> loads;
+  for (std::span remaining(keys); !remaining.empty();) {
+    const std::span batch = remaining.first(std::min(batch_size, remaining.size()));
+    loads.push_back(
+        load_values(pool, {std::move_iterator(batch.begin()), std::move_iterator(batch.end())}));
+    remaining = remaining.subspan(batch.size());
+  }
+  for (const Status& status : co_await wait_for_all(std::move(loads))) CO_RETURN_IF_ERROR(status);
+  co_return Status();
+}
+
+Task<Status> AppliedRowReader::load_values(WorkerPool& pool, std::vector<std::string> stored_keys) {
+  auto read = [store = rows_->store, stored_keys] { return store->get_values(stored_keys); };
+  CO_ASSIGN_OR_RETURN(auto values, co_await run_blocking(pool, std::move(read)));
+  for (size_t index = 0; index < values.size(); ++index)
+    loaded_->values[std::move(stored_keys[index])] = std::move(values[index]);
+  co_return Status();
+}
+
 Task<Status> AppliedRowReader::load_missed_rows(WorkerPool& pool) {
   KeyValueStore* const store = rows_->store;
   if (!std::exchange(loaded_->has_reused_last_load, false)) ++loaded_->wasted_load_count;
+  if (!loaded_->prefetch_keys.empty()) CO_RETURN_IF_ERROR(co_await load_prefetch_keys(pool));
   if (const auto* key = std::get_if<std::string>(&loaded_->missed_read)) {
+    if (loaded_->values.contains(*key)) co_return Status();
     auto read = [store, key = *key] { return store->get_value(key, ReadMode::kBlocking); };
     CO_ASSIGN_OR_RETURN(loaded_->values[*key], co_await run_blocking(pool, std::move(read)));
   } else {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <map>
@@ -45,7 +46,9 @@ class AppliedRowReader {
   void append_cursors(std::string_view begin, std::string_view end, size_t expected_row_count,
                       RowCursors& cursors);
 
-  // Performs the read that threw CacheMiss on `pool`.
+  // Adds `key` to the next load. Requires that a read has thrown CacheMiss.
+  void add_prefetch_key(std::string_view key);
+  // Performs the read that threw CacheMiss, and those of the prefetch keys, on `pool`.
   Task<Status> load_missed_rows(WorkerPool& pool);
 
  private:
@@ -55,12 +58,15 @@ class AppliedRowReader {
   struct LoadedRows {
     AppliedRows pinned_rows;
     std::variant<std::string, ScanRequest> missed_read;
-    std::map<std::string, std::optional<Bytes>> values;
+    std::vector<std::string> prefetch_keys;
+    absl::flat_hash_map<std::string, std::optional<Bytes>> values;
     std::map<ScanRequest, ScanPage> pages;
     bool has_reused_last_load = true;
     int wasted_load_count = 0;
   };
 
+  Task<Status> load_prefetch_keys(WorkerPool& pool);
+  Task<Status> load_values(WorkerPool& pool, std::vector<std::string> stored_keys);
   [[nodiscard]] Tables list_tables_newest_first() const;
   [[nodiscard]] ReadMode get_read_mode() const;
   std::optional<Bytes> read_stored_value(const std::string& stored_key);

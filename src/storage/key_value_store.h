@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -72,6 +73,14 @@ class KeyValueStore {
   virtual ~KeyValueStore() = default;
 
   virtual Result<std::optional<Bytes>> get_value(std::string_view key, ReadMode mode) = 0;
+  // Returns the value of each of `keys`, in their order. Blocks.
+  virtual Result<std::vector<std::optional<Bytes>>> get_values(std::span<const std::string> keys) {
+    std::vector<std::optional<Bytes>> values;
+    for (const std::string& key : keys) {
+      ASSIGN_OR_RETURN(values.emplace_back(), get_value(key, ReadMode::kBlocking));
+    }
+    return values;
+  }
   virtual Result<ScanPage> scan_rows(const ScanRequest& request, ReadMode mode) = 0;
   virtual std::shared_ptr<KeyValueSnapshot> create_snapshot() = 0;
   virtual std::unique_ptr<KeyValueBatch> create_batch() = 0;

@@ -21,6 +21,24 @@ LaneContext::LaneContext(NodeStorage& storage, LaneIndex lane)
   write_back_bytes_ = std::max<size_t>(sizes.write_back_bytes / storage.options_.lane_count, 1);
 }
 
+bool LaneContext::try_reserve_transfer_bytes(uint64_t byte_count, bool has_low_space_permit) {
+  if (is_low_on_space() && !has_low_space_permit) return false;
+  // The measurement is read last, so it includes the rows of every released reservation.
+  const uint64_t reserved_bytes = storage_.reserved_transfer_bytes_ += byte_count;
+  const raft::SpaceMeasurement space = storage_.get_space();
+  const uint64_t minimum_bytes =
+      has_low_space_permit ? space.get_out_of_space_bytes() : space.low_space_bytes;
+  if (space.usable_bytes >= space.reserve_bytes + minimum_bytes + reserved_bytes) return true;
+  release_transfer_bytes(byte_count);
+  return false;
+}
+
+// The log's periodic maintenance handles a failure.
+Task<> LaneContext::measure_space() {
+  static_cast<void>(co_await run_blocking(
+      storage_.flush_pool_, [log = storage_.log_.get()] { return log->measure_space(); }));
+}
+
 Task<Status> LaneContext::try_write(StoreOperation operation) {
   return run_operation(writer_pool_, std::move(operation));
 }

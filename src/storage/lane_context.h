@@ -20,12 +20,33 @@ class LaneContext {
   [[nodiscard]] KeyValueStore& get_store() const { return *storage_.store_; }
   [[nodiscard]] WorkerPool& get_reader_pool() const { return storage_.reader_pool_; }
   [[nodiscard]] bool is_low_on_space() const { return storage_.is_low_on_space(); }
-  [[nodiscard]] bool is_out_of_space() const { return storage_.is_out_of_space(); }
   // The node's one permit to receive a snapshot while it is low on space.
   bool try_acquire_low_space_permit() {
     return !storage_.is_low_space_permit_taken_.exchange(true);
   }
-  void release_low_space_permit() { storage_.is_low_space_permit_taken_ = false; }
+  void release_low_space_permit() {
+    set_permit_holder_blocked(false);
+    storage_.is_low_space_permit_taken_ = false;
+  }
+  // For the holder of the permit. See NodeStorage::is_out_of_space.
+  void set_permit_holder_blocked(bool is_blocked) {
+    storage_.is_permit_holder_blocked_ = is_blocked;
+  }
+  // Reserves disk space for received rows, which no measurement includes before their flush. Fails
+  // if the node's reservations would make it low on space, or with the permit, out of space.
+  bool try_reserve_transfer_bytes(uint64_t byte_count, bool has_low_space_permit);
+  void release_transfer_bytes(uint64_t byte_count) {
+    storage_.reserved_transfer_bytes_ -= byte_count;
+  }
+  // The rows of an ended transfer may be unflushed, so a later one releases their reservation.
+  void disown_transfer_bytes(uint64_t byte_count) {
+    storage_.disowned_transfer_bytes_ += byte_count;
+  }
+  uint64_t take_disowned_transfer_bytes() { return storage_.disowned_transfer_bytes_.exchange(0); }
+  [[nodiscard]] bool has_reserved_transfer_bytes() const {
+    return storage_.reserved_transfer_bytes_ > 0;
+  }
+  Task<> measure_space();
   [[nodiscard]] Duration get_write_back_delay() const { return storage_.options_.write_back_delay; }
 
   // Runs `operation` once, after the lane's earlier writes, even if the task is cancelled.

@@ -99,6 +99,7 @@ Status Leadership::finish_step(bool keeps_writes, StepReceipt* receipt) {
     if (payload.size() <= raft::kMaximumPayloadSize) {
       proposed_bytes_ += payload.size();
       outcome = {group_->propose_entry(std::move(payload)), true};
+      if (step_observer_ != nullptr) step_observer_->record_proposal(view_);
       view_.move_writes_to_cache(outcome.index);
     } else {
       status = make_error(ErrorCode::kValueTooLarge, "a step wrote {} bytes; the limit is {}",

@@ -57,6 +57,8 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
 
   // Applies to all later reads and writes. nullptr ends the interception.
   void set_interceptor(const RowInterceptor* interceptor) { view_.set_interceptor(interceptor); }
+  // Applies to all later steps. nullptr ends the observation.
+  void set_step_observer(StepObserver* observer) { step_observer_ = observer; }
 
   // Runs `body` without waiting for replication, so the result is a hint until confirm_step.
   template <typename Body>
@@ -115,6 +117,7 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   std::optional<NodeId> successor_hint_;
   RowCache cache_;
   View view_{cache_};
+  StepObserver* step_observer_ = nullptr;
   WaitList admission_waiters_;
   // A tree, because a resent request waits for the entry of its first copy, anywhere in a backlog.
   boost::intrusive::multiset<CommitWaiter, boost::intrusive::constant_time_size<false>>
@@ -157,6 +160,8 @@ std::optional<std::invoke_result_t<Body&, View&>> Leadership::try_step(Body& bod
   view_.begin_step(reader);
   try {
     result.emplace(body(view_));
+    if (step_observer_ != nullptr && result->has_value() && !view_.writes_.empty())
+      step_observer_->derive_writes(view_);
   } catch (const CacheMiss&) {
     result.reset();
   }

@@ -41,6 +41,12 @@ class MonitoredReadableFile final : public rocksdb::FSRandomAccessFileOwnerWrapp
       return target()->Read(offset, length, options, result, scratch, context);
     });
   }
+  // The base class calls Read for each request, whereas the wrapper would bypass the monitor.
+  IOStatus MultiRead(rocksdb::FSReadRequest* requests, size_t request_count,
+                     const IOOptions& options, IODebugContext* context) override {
+    // NOLINTNEXTLINE(bugprone-parent-virtual-call)
+    return FSRandomAccessFile::MultiRead(requests, request_count, options, context);
+  }
 
  private:
   DiskMonitor& monitor_;

@@ -35,7 +35,10 @@ class NodeStorage {
 
   [[nodiscard]] DiskId get_disk_id() const { return log_->get_disk_id(); }
   [[nodiscard]] bool is_low_on_space() const { return log_->is_low_on_space(); }
-  [[nodiscard]] bool is_out_of_space() const { return log_->is_out_of_space(); }
+  // Also true while a snapshot waits just above that level, so that its replica is dropped.
+  [[nodiscard]] bool is_out_of_space() const {
+    return log_->is_out_of_space() || is_permit_holder_blocked_;
+  }
   [[nodiscard]] raft::SpaceMeasurement get_space() const { return log_->get_space(); }
   [[nodiscard]] uint64_t get_log_entry_count() const { return log_->get_entry_count(); }
   [[nodiscard]] raft::SharedLog& get_log() { return *log_; }
@@ -56,6 +59,10 @@ class NodeStorage {
   std::unique_ptr<KeyValueStore> store_;
   ShardStates recovered_states_;
   std::atomic<bool> is_low_space_permit_taken_ = false;
+  std::atomic<bool> is_permit_holder_blocked_ = false;
+  // See LaneContext::try_reserve_transfer_bytes.
+  std::atomic<uint64_t> reserved_transfer_bytes_ = 0;
+  std::atomic<uint64_t> disowned_transfer_bytes_ = 0;
   WorkerPool& reader_pool_;
   WorkerPool& flush_pool_;
   // One thread for each lane, which orders the lane's writes.

@@ -163,6 +163,13 @@ rocksdb::ReadOptions make_read_options(ReadMode mode) {
   return options;
 }
 
+Result<std::optional<Bytes>> convert_read_result(const rocksdb::Status& status,
+                                                 const rocksdb::Slice& value) {
+  if (status.IsNotFound()) return std::nullopt;
+  if (!status.ok()) return make_error(convert_rocksdb_status(status));
+  return Bytes::copy_from(value.ToStringView());
+}
+
 Result<ScanPage> scan_database(rocksdb::DB& database, rocksdb::ReadOptions options,
                                const ScanRequest& request) {
   const rocksdb::Slice upper_bound(request.end);
@@ -254,9 +261,20 @@ class RocksDbStore final : public KeyValueStore {
     rocksdb::PinnableSlice value;
     const rocksdb::Status status =
         database_->Get(make_read_options(mode), database_->DefaultColumnFamily(), key, &value);
-    if (status.IsNotFound()) return std::nullopt;
-    if (!status.ok()) return make_error(convert_rocksdb_status(status));
-    return Bytes::copy_from(value.ToStringView());
+    return convert_read_result(status, value);
+  }
+
+  Result<std::vector<std::optional<Bytes>>> get_values(std::span<const std::string> keys) override {
+    const std::vector<rocksdb::Slice> key_slices(keys.begin(), keys.end());
+    std::vector<rocksdb::PinnableSlice> value_slices(keys.size());
+    std::vector<rocksdb::Status> statuses(keys.size());
+    database_->MultiGet(make_read_options(ReadMode::kBlocking), database_->DefaultColumnFamily(),
+                        keys.size(), key_slices.data(), value_slices.data(), statuses.data());
+    std::vector<std::optional<Bytes>> values(keys.size());
+    for (size_t index = 0; index < keys.size(); ++index) {
+      ASSIGN_OR_RETURN(values[index], convert_read_result(statuses[index], value_slices[index]));
+    }
+    return values;
   }
 
   Result<ScanPage> scan_rows(const ScanRequest& request, ReadMode mode) override {

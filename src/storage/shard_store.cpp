@@ -13,11 +13,12 @@ class ShardStore::SnapshotReceiver final : public raft::SnapshotWriter {
   SnapshotReceiver& operator=(const SnapshotReceiver&) = delete;
   ~SnapshotReceiver() override {
     owner_.has_abandoned_rows_ = true;
+    owner_.lane_.disown_transfer_bytes(reserved_bytes_);
     if (has_low_space_permit_) owner_.lane_.release_low_space_permit();
   }
 
   Task<Status> write_chunk(Bytes chunk) override {
-    if (!co_await wait_for_space()) {
+    if (!co_await reserve_space(chunk.size())) {
       if (has_written_rows_ && co_await owner_.erase_unused_slot())
         co_await owner_.lane_.flush_store();
       co_return make_error(ErrorCode::kNoSpace, "the disk has no space for the snapshot");
@@ -46,21 +47,37 @@ class ShardStore::SnapshotReceiver final : public raft::SnapshotWriter {
 
   // A snapshot frees the replica's old rows only when it is complete. With little space, only one
   // snapshot therefore continues, and it leaves the space that compactions need.
-  Task<bool> wait_for_space() {
+  Task<bool> reserve_space(uint64_t byte_count) {
     LaneContext& lane = owner_.lane_;
     const TimePoint deadline = get_loop().get_time() + kSpaceTimeout;
-    while (lane.is_low_on_space()) {
-      has_low_space_permit_ = has_low_space_permit_ || lane.try_acquire_low_space_permit();
-      if (has_low_space_permit_ && !lane.is_out_of_space()) break;
+    while (!lane.try_reserve_transfer_bytes(byte_count, has_low_space_permit_)) {
+      reserved_bytes_ += lane.take_disowned_transfer_bytes();
+      if (reserved_bytes_ > 0) {
+        co_await lane.flush_store();
+        co_await lane.measure_space();
+        lane.release_transfer_bytes(std::exchange(reserved_bytes_, 0));
+        continue;
+      }
+      if (!has_low_space_permit_ && lane.try_acquire_low_space_permit()) {
+        has_low_space_permit_ = true;
+        continue;
+      }
       record_coverage("storage.snapshot_lacks_space");
-      if ((has_written_rows_ && !has_low_space_permit_) || get_loop().get_time() >= deadline)
-        co_return false;
+      // The reservations of other snapshots may count rows that the measurement includes too.
+      const bool is_measurement_exact = !lane.has_reserved_transfer_bytes();
+      if (has_low_space_permit_) lane.set_permit_holder_blocked(is_measurement_exact);
+      const bool should_yield_space =
+          has_written_rows_ && !has_low_space_permit_ && is_measurement_exact;
+      if (should_yield_space || get_loop().get_time() >= deadline) co_return false;
       co_await sleep_for(kSpacePollInterval);
     }
+    if (has_low_space_permit_) lane.set_permit_holder_blocked(false);
+    reserved_bytes_ += byte_count;
     co_return true;
   }
 
   ShardStore& owner_;
+  uint64_t reserved_bytes_ = 0;
   bool has_written_rows_ = false;
   bool has_low_space_permit_ = false;
 };

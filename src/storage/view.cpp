@@ -100,6 +100,18 @@ std::vector<Row> View::scan_rows(std::string_view begin, std::string_view end, s
   return merge_cursors(cursors, end, limit);
 }
 
+void View::read_with_prefetch(absl::FunctionRef<void()> read_rows,
+                              absl::FunctionRef<std::vector<std::string>()> list_keys) {
+  try {
+    read_rows();
+  } catch (const CacheMiss&) {
+    for (const std::string& key : list_keys()) {
+      if (cache_.find_row(RowCache::HashedKey(key)) == nullptr) reader_->add_prefetch_key(key);
+    }
+    throw;
+  }
+}
+
 // The value is copied, because it may be a slice of a much larger network buffer.
 void View::put_value(std::string_view key, const Bytes& value) {
   stage_write(key, Bytes::copy_from(value.get_view()), /*is_known_absent=*/false);
@@ -111,6 +123,20 @@ void View::insert_value(std::string_view key, const Bytes& value) {
 
 void View::erase_row(std::string_view key) {
   stage_write(key, std::nullopt, /*is_known_absent=*/false);
+}
+
+void View::visit_writes(
+    absl::FunctionRef<void(std::string_view, const std::optional<Bytes>&)> visitor) const {
+  for (const StagedWrite& write : writes_) visitor(write.row->get_key(), write.value);
+}
+
+const std::optional<Bytes>& View::get_replaced_value(std::string_view key) {
+  CachedRow& row = *cache_.find_row(RowCache::HashedKey(key));
+  if (!row.is_known && !writes_[row.staged_position].was_absent) {
+    REELFS_CHECK(!has_ended_reads_, "a step needs the value of an unread row after end_reads");
+    cache_.set_applied_value(row, reader_->get_value(key));
+  }
+  return row.value;
 }
 
 void View::discard_writes() {

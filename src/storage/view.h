@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <string>
 #include <string_view>
@@ -42,6 +44,18 @@ class RowInterceptor {
                              const std::optional<Bytes>& value) const = 0;
 };
 
+// Maintains rows that are derived from the writes of each step.
+class StepObserver {
+ public:
+  virtual ~StepObserver() = default;
+
+  // Follows the body of a step that has writes to propose. It may add writes, but must not read,
+  // because the body may have had side effects.
+  virtual void derive_writes(View& view) = 0;
+  // The writes of `view` have been proposed.
+  virtual void record_proposal(View& view) = 0;
+};
+
 // One atomic step on the rows of a shard, at its leader. It sees every write proposed so far,
 // committed or not, and its own writes. A read that needs the disk aborts the step with an internal
 // exception, and the step runs again when the data is cached.
@@ -55,11 +69,21 @@ class View {
   std::optional<Bytes> get_value(std::string_view key) { return find_value(key); }
   // Returns up to `limit` rows with begin <= key < end, in key order.
   std::vector<Row> scan_rows(std::string_view begin, std::string_view end, size_t limit);
+  // Runs `read_rows`. If that needs the disk, the stored rows of `list_keys()` are loaded with the
+  // missing one, so the step restarts once instead of once for each. `list_keys` must not read.
+  void read_with_prefetch(absl::FunctionRef<void()> read_rows,
+                          absl::FunctionRef<std::vector<std::string>()> list_keys);
   void put_value(std::string_view key, const Bytes& value);
   // Like put_value for a key that is known to be absent. If the row is erased soon afterwards, it
   // never reaches the key-value store.
   void insert_value(std::string_view key, const Bytes& value);
   void erase_row(std::string_view key);
+  // Calls `visitor(key, value)` for each write of this step. It must not write.
+  void visit_writes(
+      absl::FunctionRef<void(std::string_view, const std::optional<Bytes>&)> visitor) const;
+  // Returns the value from before this step of a `key` that the step has written. That needs no
+  // read if the step has read or inserted the key.
+  const std::optional<Bytes>& get_replaced_value(std::string_view key);
   // Forgets the writes of this step.
   void discard_writes();
   // Declares that side effects follow, which a restart would repeat. A later read is a fatal error.

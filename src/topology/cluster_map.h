@@ -17,6 +17,8 @@
 #include "topology/chunk_group.h"
 #include "topology/export.h"
 #include "topology/feature_version.h"
+#include "topology/name_hash_version.h"
+#include "topology/quota.h"
 #include "topology/revocation.h"
 #include "topology/snapshots.h"
 
@@ -134,6 +136,18 @@ struct ClusterMap {
   // True from a forced recovery until the link counts have been repaired. An inode without links
   // can have an entry meanwhile, so none is reclaimed. From feature version 4.
   bool awaits_link_repair = false;
+  // Never changes. kCaseFolded in a cluster that was created with feature version 4.
+  NameHashVersion name_hash_version = NameHashVersion::kCaseSensitive;
+  // Each rise makes the shards discard their usage rows and count again. From feature version 4.
+  uint64_t usage_generation = 0;
+  // The last usage_generation that every shard has finished counting.
+  uint64_t counted_usage_generation = 0;
+  // Sorted by directory. From feature version 4.
+  std::vector<Quota> quotas;
+  // How long removed files can be restored. From feature version 4. It is 0, which turns the trash
+  // off, until `reelfs trash set`, because a trash makes writes to a full cluster wait for minutes.
+  // Turn it on unless the cluster is often full. See journal/design/trash.md.
+  Duration trash_retention{};
 
   // Returns nullptr for an unknown shard.
   [[nodiscard]] const ShardInfo* find_shard(ShardId shard) const {
@@ -146,6 +160,11 @@ struct ClusterMap {
   }
   [[nodiscard]] LaneIndex get_lane(ShardId shard) const {
     return LaneIndex(shard.value % metadata_lane_count);
+  }
+  // False while the totals of directories can be too low, or wrong after a forced recovery.
+  [[nodiscard]] bool has_complete_usage() const {
+    return usage_generation != 0 && counted_usage_generation == usage_generation &&
+           !awaits_link_repair;
   }
   // How many disks of a shard may be older copies at one time without a loss of data.
   [[nodiscard]] size_t get_restored_disk_limit() const { return (replica_count - 1U) / 2; }

@@ -10,6 +10,8 @@ namespace {
 
 // How long a replica holds an AwaitLeadershipRequest, and so the period of a search.
 constexpr Duration kLeadershipWaitTime = 500ms;
+// After a search for the relay of a failed link, calls fail without another one for this long.
+constexpr Duration kRelaySearchPause = 100ms;
 constexpr Duration kReplicaRetryDelay = 20ms;
 // A grid relay refuses at once while its destination is down, and serves many senders.
 constexpr Duration kGridRetryDelay = 100ms;
@@ -66,6 +68,7 @@ TimePoint ShardRouter::get_available_bytes_time() const {
 }
 
 bool ShardRouter::can_bypass_full_disks() const {
+  if (trash_pressure_.returning_bytes > 0) return true;
   if (const std::optional<uint64_t> byte_count = get_available_bytes()) return *byte_count > 0;
   return get_loop().get_time() < start_time_ + kAvailableBytesLifetime;
 }
@@ -192,6 +195,42 @@ ShardRouter::Path ShardRouter::find_path(NodeId node, LaneIndex lane, size_t fir
     if (relay->is_healthy()) return {channel, relay, true};
   }
   return {channel};
+}
+
+Task<Result<rpc::Channel*>> ShardRouter::wait_for_relay(NodeId node, LaneIndex lane,
+                                                        ShardId relay_shard) {
+  LinkRelay& link = link_relays_[{node, lane}];
+  if (link.relay != nullptr && !link.relay->is_healthy()) link.relay = nullptr;
+  const ShardInfo* shard = get_map().find_shard(relay_shard);
+  if (link.relay == nullptr && link.pending_probe_count == 0 && shard != nullptr &&
+      get_loop().get_time() >= link.next_search_time) {
+    for (const NodeId replica : shard->replicas) {
+      const Path path{find_channel(node, lane), find_channel(replica, lane)};
+      if (replica == own_node_ || replica == node || !path.is_known() || path.relay == nullptr ||
+          !path.relay->is_healthy())
+        continue;
+      ++link.pending_probe_count;
+      searches_.spawn_task(probe_relay(path, relay_shard, link));
+    }
+  }
+  while (link.relay == nullptr && link.pending_probe_count > 0) co_await link.waiting_calls.wait();
+  if (link.relay != nullptr) co_return link.relay;
+  co_return make_error(ErrorCode::kUnavailable, "no replica of shard {} reaches node {}",
+                       relay_shard, node);
+}
+
+Task<> ShardRouter::probe_relay(Path path, ShardId shard, LinkRelay& link) {
+  const Result<rpc::Empty> answer =
+      co_await path.send_request(AwaitLeadershipRequest{shard}, kLeadershipWaitTime);
+  // Any other error is the answer of the destination.
+  if (link.relay == nullptr && !has_error(answer, ErrorCode::kUnavailable) &&
+      !has_error(answer, ErrorCode::kTimeout)) {
+    record_coverage("topology.link_relay_found");
+    link.relay = path.relay;
+  }
+  --link.pending_probe_count;
+  link.next_search_time = get_loop().get_time() + kRelaySearchPause;
+  link.waiting_calls.notify_all();
 }
 
 rpc::Channel* ShardRouter::find_relay(const Route& route, NodeId destination) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <limits>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "runtime/task_scope.h"
 #include "runtime/wait_list.h"
 #include "topology/cluster_map.h"
+#include "topology/trash_pressure.h"
 #include "topology/write_limit.h"
 
 namespace reelfs {
@@ -81,6 +83,23 @@ class ShardRouter {
                                                      Duration timeout) {
     return find_path(node, lane).send_request(std::move(request), timeout);
   }
+  // Like call_node, but if the link has failed, also during the call, a replica of `relay_shard`
+  // that reaches the node relays. The request must be safe to repeat.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_node_or_relay(NodeId node, LaneIndex lane,
+                                                              ShardId relay_shard, Request request,
+                                                              Duration timeout) {
+    Path path = find_path(node, lane);
+    if (path.check_health()) {
+      auto response = co_await path.send_request(request, timeout);
+      if (response.has_value() || path.check_health()) co_return response;
+    }
+    CO_ASSIGN_OR_RETURN(path.relay, co_await wait_for_relay(node, lane, relay_shard));
+    auto response = co_await path.send_request(std::move(request), timeout);
+    if (!response.has_value() && is_routing_failure(response.error().code))
+      link_relays_[{node, lane}].relay = nullptr;
+    co_return response;
+  }
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_holder_.get_map(); }
   [[nodiscard]] rpc::Endpoint& get_endpoint() const { return endpoint_; }
@@ -112,9 +131,12 @@ class ShardRouter {
   void set_available_bytes(uint64_t byte_count, uint64_t total_bytes);
   // The time of the last set_available_bytes.
   [[nodiscard]] TimePoint get_available_bytes_time() const;
-  // True if the cluster has space, so that the controller is about to route around full disks. Also
-  // true while the controller's first report is due.
+  // True if the cluster or its trash has space, so that the controller is about to route around
+  // full disks. Also true while the controller's first report is due.
   [[nodiscard]] bool can_bypass_full_disks() const;
+  // The controller's last value, which stays while the controller is down.
+  [[nodiscard]] const TrashPressure& get_trash_pressure() const { return trash_pressure_; }
+  void set_trash_pressure(const TrashPressure& pressure) { trash_pressure_ = pressure; }
   // Applies to the shards that this lane leads.
   [[nodiscard]] const WriteLimit& get_write_limit() const { return write_limit_; }
   // The time since which the limit has not been unlimited.
@@ -162,6 +184,14 @@ class ShardRouter {
     WaitList search;
   };
 
+  // What replaces a failed link for call_node_or_relay.
+  struct LinkRelay {
+    rpc::Channel* relay = nullptr;
+    size_t pending_probe_count = 0;
+    TimePoint next_search_time = TimePoint::min();
+    WaitList waiting_calls;
+  };
+
   // The state of one call_leader, kept outside the template.
   struct Call {
     ShardId shard;
@@ -194,6 +224,9 @@ class ShardRouter {
   rpc::Channel* find_channel(NodeId node, LaneIndex lane);
   // Takes the first grid relay that works, from `first_relay_index` on.
   Path find_path(NodeId node, LaneIndex lane, size_t first_relay_index = 0);
+  // Probes through all replicas of `relay_shard` at once, since most may not reach the lane either.
+  Task<Result<rpc::Channel*>> wait_for_relay(NodeId node, LaneIndex lane, ShardId relay_shard);
+  static Task<> probe_relay(Path path, ShardId shard, LinkRelay& link);
   // Returns a working channel to a random replica on another node, or nullptr. If none
   // of them works, or a round has failed, it also takes other nodes, a different one in each round.
   rpc::Channel* find_relay(const Route& route, NodeId destination);
@@ -209,9 +242,11 @@ class ShardRouter {
   std::vector<NodeId> silent_nodes_;
   // Includes every route whose relay replaces a failed channel.
   std::vector<Route*> relayed_routes_;
+  std::map<std::pair<NodeId, LaneIndex>, LinkRelay> link_relays_;
   uint64_t total_bytes_ = 0;
   uint64_t available_bytes_ = 0;
   TimePoint available_bytes_expiry_time_;
+  TrashPressure trash_pressure_;
   WriteLimit write_limit_;
   TimePoint write_limit_start_time_;
   TimePoint start_time_ = get_loop().get_time();

@@ -1,4 +1,4 @@
-set(target_sources decoder_targets.cpp node_targets.cpp)
+set(target_sources acl_targets.cpp decoder_targets.cpp node_targets.cpp)
 if(REELFS_SANITIZERS MATCHES "fuzzer")
   execute_process(
     COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libclang_rt.fuzzer_no_main-${CMAKE_SYSTEM_PROCESSOR}.a
@@ -13,6 +13,7 @@ endif()
 if(REELFS_SANITIZERS MATCHES "address")
   set(source_directory ${CMAKE_SOURCE_DIR}/src)
   add_executable(nfs_call_fuzzer nfs_call_fuzzer.cpp ${source_directory}/nfs/wire/call.cpp
+    ${source_directory}/nfs/acl_translation.cpp ${source_directory}/protocol/acl.cpp
     ${source_directory}/nfs/attribute_codec.cpp ${source_directory}/nfs/file_handle.cpp
     ${source_directory}/runtime/real/network/record_assembler.cpp)
   target_compile_options(nfs_call_fuzzer PRIVATE -fsanitize=fuzzer)

@@ -19,11 +19,13 @@ struct FuzzTarget {
 };
 
 std::vector<FuzzTarget> list_decoder_targets();
+std::vector<FuzzTarget> list_acl_targets();
 // These start a simulated node for each input.
 std::vector<FuzzTarget> list_node_targets();
 
 inline std::vector<FuzzTarget> list_fuzz_targets() {
   std::vector<FuzzTarget> targets = list_decoder_targets();
+  for (const FuzzTarget& target : list_acl_targets()) targets.push_back(target);
   for (const FuzzTarget& target : list_node_targets()) targets.push_back(target);
   return targets;
 }

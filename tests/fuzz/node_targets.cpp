@@ -3,6 +3,7 @@
 #include "fuzz/fuzz_targets.h"
 #include "protocol/conditional_operations.h"
 #include "simulation/simulated_cluster.h"
+#include "support/acl_examples.h"
 #include "support/add_export.h"
 
 namespace reelfs::fuzz {
@@ -88,6 +89,11 @@ class FuzzedNode {
     const FileLock lock{.session = session_, .type = LockType::kExclusive};
     const Bytes data(std::string(2 * size_t{kFuzzInlineLimit}, 'x'));
     return {
+        {SetAttributesRequest{.id = make_id(1),
+                              .inode = kRootInode,
+                              .access_acl = parse_acl("u::7,u:1:5,g::7,m::7,o::7"),
+                              .default_acl = parse_acl("u::7,g::5,g:2:7,m::7,o::0")},
+         CreateRequest{.id = make_id(2), .entry = name, .umasked_bits = S_IRWXG}},
         {CreateRequest{make_id(1), {}, name, FileType::kDirectory},
          RenameRequest{make_id(2), {}, other_name, name}, LinkRequest{make_id(3), {}, name, file_},
          ReadDirectoryRequest{{}, kRootInode, {}, 4, true},

@@ -1,7 +1,7 @@
 add_library(reelfs_simulation STATIC
-  fault_injector.cpp faults.cpp random_options.cpp scenario.cpp seed_runner.cpp
+  acl_check.cpp fault_injector.cpp faults.cpp random_options.cpp scenario.cpp seed_runner.cpp
   data_disk_faults.cpp garbage_check.cpp simulated_cluster.cpp snapshot_check.cpp
-  small_disk_check.cpp snapshot_history.cpp topology_faults.cpp)
+  small_disk_check.cpp snapshot_history.cpp topology_faults.cpp trash_check.cpp usage_check.cpp)
 target_include_directories(reelfs_simulation PUBLIC ${CMAKE_SOURCE_DIR}/tests)
 target_link_libraries(reelfs_simulation PUBLIC reelfs_admin reelfs_checker reelfs_server)
 
@@ -17,12 +17,15 @@ add_reelfs_test(simulation_test SOURCES scenario_test.cpp DEPENDS reelfs_simulat
 if(NOT REELFS_SANITIZERS)
   add_reelfs_test(planted_bug_test CORES_PER_CASE 2 SOURCES planted_bug_test.cpp
     DEPENDS reelfs_simulation)
-  # An expected failure; see journal/bugs/space/writes-to-small-disks-do-not-finish.md.
-  add_test(NAME KnownIssueWritesToSmallDisksFinish
-    COMMAND reelfs_simulate --seed 11 --seed-count 1 --fault slow_disk --workload content
-            --nfs-probability 0 --absence-probability 0)
-  set_tests_properties(KnownIssueWritesToSmallDisksFinish PROPERTIES
-    PASS_REGULAR_EXPRESSION "writes to small disks are blocked")
+  # Random seeds that fail with the message of an open bug. A change of the schedule needs new
+  # ones. See journal/reviews/seeds-of-0.5.0.md.
+  function(add_failing_seed name seed expected_message)
+    add_test(NAME KnownIssue${name} COMMAND reelfs_simulate --seed ${seed} --seed-count 1)
+    set_tests_properties(KnownIssue${name} PROPERTIES PASS_REGULAR_EXPRESSION ${expected_message})
+  endfunction()
+  add_failing_seed(WritesToSmallDisksFinish 3289 "writes to small disks are blocked")
+  add_failing_seed(WritesLeaveSpaceOnSmallDisks 1771 "writes exhausted a disk")
+  add_failing_seed(ChangesContinueBesideOneFullDisk 3800 "pending for 1[45][0-9]+ ms without an outage")
 endif()
 add_test(NAME ${test_name_prefix}simulation_seeds COMMAND reelfs_simulate --seed 1 --seed-count 24)
 

@@ -93,23 +93,28 @@ void cut_all_power(FaultContext& context) {
   }
 }
 
-// Returns soon after a node has reached `site_name`, or after a few seconds.
-void run_until_site(FaultContext& context, std::string_view site_name) {
+// Returns true as soon as a node has reached `site_name`, or false after a few seconds.
+bool run_until_site(FaultContext& context, std::string_view site_name) {
   Simulator& simulator = context.cluster.get_simulator();
   const uint64_t count = simulator.get_hooks().get_coverage_count(site_name);
   if (!simulator.run_until(
           [&] { return simulator.get_hooks().get_coverage_count(site_name) > count; }, 3s)) {
-    return;
+    return false;
   }
   record_coverage(fmt::format("fault.at.{}", site_name));
-  context.wait_randomly(context.get_random().choose_value<Duration>({100us, 1ms, 5ms}));
+  return true;
+}
+
+void run_past_site(FaultContext& context, std::string_view site_name) {
+  if (run_until_site(context, site_name))
+    context.wait_randomly(context.get_random().choose_value<Duration>({100us, 1ms, 5ms}));
 }
 
 void cut_power_while_encoding(FaultContext& context) {
   Random& random = context.get_random();
-  run_until_site(context,
-                 random.choose_value<std::string_view>(
-                     {"chunk.rewrite_started", "chunk.stripe_written", "file.window_encoded"}));
+  run_past_site(context,
+                random.choose_value<std::string_view>(
+                    {"chunk.rewrite_started", "chunk.stripe_written", "file.window_encoded"}));
   random.generate_bool() ? cut_all_power(context) : cut_power(context);
 }
 
@@ -184,6 +189,16 @@ void block_client_links(FaultContext& context) {
   }
 }
 
+// The change that causes a split loses its reply, and is sent again when its name may have moved.
+void lose_replies_during_split(FaultContext& context) {
+  if (!run_until_site(context, "metadata.split_started")) return;
+  for (SimulatedHost* client : context.client_hosts) {
+    for (NodeId node; node.value < context.cluster.get_node_count(); node = node.get_next())
+      context.get_network().block_link(context.cluster.get_host(node), *client);
+    if (SimulatedProcess* process = client->get_process()) process->reset_connections();
+  }
+}
+
 void pause_client(FaultContext& context) {
   SimulatedHost* host = context.get_random().choose_element(context.client_hosts);
   if (SimulatedProcess* process = host->get_process()) process->set_paused(true);
@@ -197,6 +212,16 @@ void isolate_client(FaultContext& context) {
 void kill_node_and_isolate_client(FaultContext& context) {
   isolate_client(context);
   context.get_random().generate_bool() ? kill_node(context) : restart_node(context);
+}
+
+void shut_down_node(FaultContext& context) {
+  const NodeId node = context.choose_node();
+  if (context.cluster.get_host(node).get_process() != nullptr) context.cluster.shut_down_node(node);
+}
+
+void shut_down_node_and_isolate_client(FaultContext& context) {
+  isolate_client(context);
+  shut_down_node(context);
 }
 
 void degrade_network(FaultContext& context) {
@@ -376,7 +401,7 @@ void lose_segments(FaultContext& context) { remove_segments(context); }
 void cut_power_while_repairing(FaultContext& context) {
   const std::vector<NodeId> nodes = remove_segments(context);
   for (const NodeId node : nodes) context.cluster.start_node(node);
-  run_until_site(context, "chunk.fragment_reconstructed");
+  run_past_site(context, "chunk.fragment_reconstructed");
   for (const NodeId node : nodes) context.cluster.get_host(node).cut_power();
 }
 
@@ -506,6 +531,9 @@ std::span<const Fault> get_faults() {
       {"start_node_drain", start_node_drain, FaultImpact::kNone, kAllowsService},
       {"start_disk_drain", start_disk_drain, FaultImpact::kNone, kAllowsService},
       {"drain_while_repairing", drain_while_repairing, FaultImpact::kDiskLoss, kAllowsService},
+      {"lose_replies_during_split", lose_replies_during_split},
+      {"shut_down_node", shut_down_node, FaultImpact::kNone, kAllowsService},
+      {"shut_down_node_and_isolate_client", shut_down_node_and_isolate_client},
   });
   return kFaults;
 }

@@ -26,6 +26,8 @@ void PrintTo(const PlantedBug& bug,
 
 std::vector<PlantedBug> list_planted_bugs() {
   return {
+      {"acl.partition_keeps_acls", {"lease"}, {"restart_node"}},
+      {"acl.previous_release_gets_lease", {"lease"}, {"restart_node"}},
       {"chunk.acknowledge_before_sync", {"frame"}, {"cut_all_power"}},
       {"chunk.decode_ignores_offset", {"content", "append"}, {"kill_node"}},
       {"chunk.replace_copies_by_partial_stripe", {"frame"}, {"fill_disks"}},
@@ -53,6 +55,8 @@ std::vector<PlantedBug> list_planted_bugs() {
       {"lease.keys_outlast_leader", {"lease"}, {"restart_node"}},
       {"lease.move_keeps_path", {"path_lease"}, {"isolate_client"}},
       {"lease.new_leader_skips_wait", {"lease"}, {"kill_all_nodes"}},
+      {"lease.release_covers_all_holders", {"lease"}, {"kill_node_and_isolate_client"}},
+      {"lease.release_skips_wait", {"lease"}, {"shut_down_node_and_isolate_client"}},
       {"lease.renewal_omits_recalls", {"lease"}, {"reset_connections", "isolate_client"}},
       {"lease.renewal_skips_confirmation", {"lease"}, {"partition_with_stopped_clock"}},
       {"lease.timed_from_reply", {"lease"}, {"degrade_network", "pause_client"}},
@@ -66,9 +70,7 @@ std::vector<PlantedBug> list_planted_bugs() {
        {"change_partitions_repeatedly", "slow_disk", "cut_all_power"}},
       {"metadata.rmdir_skips_emptiness_check", {"move"}, {"shift_wall_clock"}},
       {"metadata.skip_ancestor_intent", {"move"}, {"shift_wall_clock"}},
-      {"metadata.split_forgets_records",
-       {"namespace", "move"},
-       {"block_client_links", "degrade_network"}},
+      {"metadata.split_forgets_records", {"namespace", "move"}, {"lose_replies_during_split"}},
       {"metadata.truncate_partition_scan", {"hot_directory"}, {"shift_wall_clock"}},
       {"metadata.truncate_range_scan", {"hot_directory"}, {"shift_wall_clock"}},
       {"nfs.list_renamed_entry_again", {"hot_directory"}, {"shift_wall_clock"}, 0, 1.0},
@@ -85,6 +87,9 @@ std::vector<PlantedBug> list_planted_bugs() {
       {"snapshot.collect_retained_chunk", {"content"}, {"shift_wall_clock"}},
       {"snapshot.ignore_intents", {"move"}, {"slow_disk"}},
       {"snapshot.reuse_earlier_epoch", {"namespace"}, {"restart_node"}},
+      {"trash.expiry_ignores_clock", {"namespace"}, {"restart_node"}},
+      {"usage.leader_forgets_deltas", {"namespace"}, {"kill_all_nodes"}},
+      {"usage.move_is_not_reported", {"move"}, {"shift_wall_clock"}},
   };
 }
 

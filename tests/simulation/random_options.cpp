@@ -101,6 +101,13 @@ ClusterOptions generate_cluster_options(Random& random) {
   generate_erasure_options(random, options);
   options.rack_count = random.choose_value<size_t>({0, 0, 0, 2, 3, 3});
   options.has_host_domains = true;
+  // Derived from other choices, so that each seed keeps its faults and its workload.
+  if (specification.chunk_groups_per_node == 1)
+    options.node.metadata.sessions.relayed_fences_per_tick = 3;
+  if (options.node.write_back_delay == 2s) options.node.log.overdue_margin_bytes = 64 * kKibibyte;
+  options.node.log.follower_absence_timeout = options.node.controller.dead_node_timeout;
+  options.node.log.extended_segment_count =
+      options.node.log.retained_segment_count * (specification.metadata_lane_count == 1 ? 1 : 4);
   return options;
 }
 

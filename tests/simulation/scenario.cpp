@@ -9,11 +9,14 @@
 #include "client/path.h"
 #include "metadata/damage.h"
 #include "runtime/simulated/record_network.h"
+#include "simulation/acl_check.h"
 #include "simulation/fault_injector.h"
 #include "simulation/garbage_check.h"
 #include "simulation/random_options.h"
 #include "simulation/small_disk_check.h"
 #include "simulation/snapshot_check.h"
+#include "simulation/trash_check.h"
+#include "simulation/usage_check.h"
 #include "support/add_export.h"
 
 namespace reelfs::simulation {
@@ -39,6 +42,10 @@ constexpr uint64_t kConfinedSeedPeriod = 4;
 constexpr const char* kExportPath = "/export";
 // With a seed that is a multiple of this, an administrator creates and deletes snapshots.
 constexpr uint64_t kSnapshotSeedPeriod = 3;
+// With a seed that is a multiple of this, further clients change and check ACLs.
+constexpr uint64_t kAclSeedPeriod = 7;
+// With a seed that is a multiple of this, the trash is on, and an administrator restores files.
+constexpr uint64_t kTrashSeedPeriod = 10;
 // With a seed that is a multiple of this, the calls of a fault cycle return before the next cycle.
 constexpr uint64_t kSeparateCycleSeedPeriod = 5;
 // With a seed that is a multiple of this, a client fills small metadata disks.
@@ -121,6 +128,8 @@ class Scenario {
     start_clients();
     RETURN_IF_ERROR(start_workloads());
     if (options_.seed % kSnapshotSeedPeriod == 0) start_snapshot_administrator();
+    if (options_.seed % kAclSeedPeriod == 0) start_acl_clients();
+    if (options_.seed % kTrashSeedPeriod == 0) RETURN_IF_ERROR(start_trash_administrator());
 
     std::vector<SimulatedHost*> client_hosts;
     for (size_t index = 0; index < kWorkloadClientCount; ++index) {
@@ -131,6 +140,8 @@ class Scenario {
 
     spdlog::info("stopping the workloads");
     run_.is_stopping = true;
+    acl_check_.request_stop();
+    if (trash_check_ != nullptr) trash_check_->request_stop();
     if (snapshot_check_ != nullptr) snapshot_check_->request_stop();
     RETURN_IF_ERROR(injector.wait_until_healthy());
     RETURN_IF_ERROR(wait_for_tasks(worker_tasks_));
@@ -139,6 +150,7 @@ class Scenario {
     }
     RETURN_IF_ERROR(injector.wait_until_healthy());
     RETURN_IF_ERROR(check_consistency());
+    RETURN_IF_ERROR(wait_for_correct_usage(cluster_));
     RETURN_IF_ERROR(wait_for_reclamation(injector));
     return snapshot_check_ == nullptr ? Status() : finish_snapshot_check(injector);
   }
@@ -149,6 +161,23 @@ class Scenario {
     snapshot_check_ =
         &client.process.create_object<SnapshotCheck>(cluster_, client, recorder_, kBurstPeriod);
     worker_tasks_.push_back(start_task(client.process, snapshot_check_->run_administrator()));
+  }
+
+  Status start_trash_administrator() {
+    if (cluster_.get_admin_connection().get_map().feature_version < kFeatureVersion4) return {};
+    RETURN_IF_ERROR(set_trash_retention(cluster_, TrashCheck::kRetention));
+    const SimulatedClient client = cluster_.start_client();
+    trash_check_ = &client.process.create_object<TrashCheck>(cluster_, client);
+    worker_tasks_.push_back(start_task(client.process, trash_check_->run_administrator()));
+    return {};
+  }
+
+  void start_acl_clients() {
+    const SimulatedClient owner = cluster_.start_client();
+    worker_tasks_.push_back(start_task(owner.process, acl_check_.run_owner(owner.client)));
+    for (const SimulatedClient& reader :
+         {cluster_.start_client(), cluster_.start_client_of_previous_release()})
+      worker_tasks_.push_back(start_task(reader.process, acl_check_.run_reader(reader.client)));
   }
 
   Status finish_snapshot_check(FaultInjector& injector) {
@@ -390,6 +419,8 @@ class Scenario {
   checker::Recorder recorder_{[this] { return simulator_.get_time(); }};
   checker::WorkloadRun run_{recorder_, kBurstPeriod};
   std::vector<std::unique_ptr<checker::Workload>> workloads_;
+  AclCheck acl_check_;
+  TrashCheck* trash_check_ = nullptr;
   Simulator simulator_;
   Random& random_;
   SimulatedCluster cluster_;

@@ -37,6 +37,13 @@ std::string SimulatedCluster::get_failure_domain(size_t node_index) const {
          (options_.has_host_domains ? fmt::format("/node{}", node_index) : "");
 }
 
+void SimulatedCluster::shut_down_node(NodeId node) {
+  const auto has_finished = std::make_shared<bool>();
+  get_node(node).hand_over_leaderships([has_finished] { *has_finished = true; });
+  for (Duration time{}; time < 3s && !*has_finished; time += 1ms) get_simulator().run_for(1ms);
+  get_host(node).kill_process();
+}
+
 void SimulatedCluster::start_node(NodeId node) {
   SimulatedProcess& process = get_host(node).start_process();
   server::NodeOptions options = options_.node;
@@ -126,6 +133,12 @@ SimulatedClient SimulatedCluster::start_client(client::ClientOptions options, Pe
   options.addresses = addresses_;
   options.name = host.get_name();
   return {process, process.create_object<client::Client>(process.get_network(), options)};
+}
+
+SimulatedClient SimulatedCluster::start_client_of_previous_release() {
+  const SimulatedClient client = start_client();
+  client.process.get_host().set_transport_version(kOldestTransportVersion);
+  return client;
 }
 
 Result<admin::ClusterStatus> SimulatedCluster::collect_status() {

@@ -54,6 +54,8 @@ class SimulatedCluster {
 
   // Requires that the node is down. After a failure it is down, and its process has the message.
   void start_node(NodeId node);
+  // Does what SIGTERM does, and runs the simulation until the process has ended.
+  void shut_down_node(NodeId node);
   // Adds a node to the map and starts it on a new host. Requires an earlier collect_status.
   Result<NodeId> add_node(const std::string& failure_domain = "");
   // `position` counts a node's configured paths from 0. It is not the DiskIndex.
@@ -81,6 +83,8 @@ class SimulatedCluster {
   // The same with any credential. `host_name` may be an IP address, to match an export.
   SimulatedClient start_client(client::ClientOptions options, PeerIdentity identity,
                                const std::string& host_name);
+  // The nodes take this client for one of release 0.4.0.
+  SimulatedClient start_client_of_previous_release();
 
   // Fails if no node has answered since the cluster was created.
   Result<admin::ClusterStatus> collect_status();

@@ -34,3 +34,4 @@
 - [During a rename, an NFS file had the rules of its former export](rename-selects-former-export.md)
 - [An upgrade broke the mounts of a renamed export](upgrade-changes-export-selection.md)
 - [Exporting a parent broke the mounts that lead to an export](wider-export-empties-mount.md)
+- [The first removal of an ACL gave its mask to the group](first-acl-removal-grants-mask.md)

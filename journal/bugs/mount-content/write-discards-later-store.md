@@ -24,7 +24,9 @@ Local opens and lock calls [no longer cause one](pinned-pages-dropped.md).
 
 **Test.** `MountSplitWriteTest.StoreRestoresAByteOfARunningWrite` fails at dadb3ca on Linux 6.1 and 7.3.
 
-**Still open.** After an invalidation the two orders send the same requests (`KnownIssueStoreRestoresAByteOfAWriteThatOverlapsAnInvalidation`). The mount also assumes one where the kernel
-can invalidate by itself. Without the omission, a store to any other byte of the page would revert a synced write, which is worse.
+**After an invalidation** the two orders send the same requests. The mount now reads the present pages with `FUSE_NOTIFY_RETRIEVE` when the write arrives, and omits nothing if they have its data
+(`StoreRestoresAByteOfAWriteThatOverlapsAnInvalidation`). That shortens the interval from the whole write, including a failover, to one exchange with the kernel.
+
+**Still open.** A store between the kernel's two copies still looks like a page without the write. Without the omission, a store to any other byte of such a page would revert a synced write, and an error would fail that correct program.
 
 [A later control](../../design/stores-to-mappings.md) compares the two histories on another file system.

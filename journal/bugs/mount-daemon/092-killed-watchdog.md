@@ -8,9 +8,9 @@
 
 **Fix.** The watchdog has its own process group, which covers the report's script.
 
-**Test.** `MountDaemonTest.WatchdogIsOutsideTheDaemonsProcessGroup` failed before the fix.
+**Test.** `MountDaemonTest.SupervisorIsOutsideTheDaemonsProcessGroup` failed before the fix.
 
-**Still open.** A kill of both, as of their cgroup or PID namespace; `umount -f` ends the calls. `GuestMountTest.KnownIssueCallsFailAfterTheDaemonIsKilledWithItsWatchdog`
+**Still open.** A kill of both, as of their cgroup or PID namespace; `umount -f` ends the calls. `GuestMountTest.KnownIssueCallsFailAfterTheDaemonIsKilledWithItsSupervisor`
 is an expected failure on Linux 6.1. On Linux 7.3 the same steps blocked no caller.
 
 **Attempt.** Each notification ran in a thread whose only descriptor was a clone of the device. That test's caller still blocked. `fuse_dev_release` ends only the

@@ -13,7 +13,7 @@
 - [After an expiry the wrong descriptors failed, and open files were not held](116-descriptors-after-expiry.md)
 - [The offset after an append under an exclusive lock was wrong](117-append-offset-under-lock.md)
 - [A refused `flock` upgrade released another thread's grant](concurrent-flock-upgrade.md)
-- [An expired lock holder's descriptor fails the mapped stores of later holders (open)](expired-holder-fails-later-stores.md)
+- [An expired lock holder's descriptor fails the mapped stores of later holders](expired-holder-fails-later-stores.md)
 - [A lock call waited for the root's shard](lock-call-needs-root-shard.md)
 - [A write under a separate lock file was sent after the unlock](lock-file-does-not-order-writes.md)
 - [`rename`, `link` and seeks broke a write lease](own-open-breaks-lease.md)

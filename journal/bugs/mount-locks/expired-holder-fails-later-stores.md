@@ -1,4 +1,4 @@
-# An expired lock holder's descriptor fails the mapped stores of later holders (open)
+# An expired lock holder's descriptor fails the mapped stores of later holders
 
 **Found by** the independent retest of file data on mounts, find 3.
 
@@ -12,7 +12,9 @@ tell whose stores a page has. To accept them would let the expired holder overwr
 bind mounts of the file kept the old node, and the second retest of file data showed stale reads and a silently reverted synced write on one mount. That is worse
 than an error, so it was undone. `MountExpiredHolderTest.EarlierReaderSharesThePagesOfALaterOpen` fails with that attempt.
 
-**Test.** `MountExpiredHolderTest.KnownIssueStoreSucceedsWhileAnExpiredLockHolderHasTheFileOpen` is expected to fail.
+**Fix.** [The lost lock excludes its own mount](../../design/lost-locks.md), and stores fail only until it is released.
+
+**Test.** `MountExpiredHolderTest.StoreSucceedsWhileAnExpiredLockHolderHasTheFileOpen`.
 
 The fix of bug 35 stays: this loss is reported to the program, and that bug replaced another client's synced data without an error.
 

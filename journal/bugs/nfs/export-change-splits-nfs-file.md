@@ -19,4 +19,4 @@ The server now [finds a file's export without its handle](../access/058-nested-e
 **On earlier mounts,** a lookup from above the changed export gives another directory handle, and so a second file handle.
 Keeping the outer export in the handles of an inner one was tried, and gives one handle. But a read-only inner export then protects no file without a link directory, and so none from before the upgrade.
 The upgrade itself would also change the handles inside each existing inner export.
-[A second handle version](../../design/authorizer.md) removes both objections for new mounts (`NfsHandleVersion.FileHasOneHandleAndFileSystemInEveryExport`).
+[A second handle version](../../design/authorizer.md) removed both objections for new mounts, but lost data in another way. A [second writer is now refused](../../design/nfs-file-system-per-export.md).

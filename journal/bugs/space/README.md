@@ -35,4 +35,6 @@
 - [Truncated data is not freed while a node is down](truncated-space-waits-for-dead-node.md)
 - [A truncation got `ENOSPC` in a full cluster](truncation-in-full-cluster.md)
 - [The retries of a waiting write fill the last working disk](waiting-write-fills-last-disk.md)
+- [A full voter exhausts its disk while the cluster has space](full-voter-exhausts-its-disk.md)
+- [A full cluster reports space that its deletions then use](full-cluster-reports-space-that-deletions-use.md)
 - [Writes to small metadata disks do not finish (open)](writes-to-small-disks-do-not-finish.md)

@@ -7,7 +7,12 @@ fills 24 MiB disks with 60 KiB attributes and then rewrites each row: "writes to
 reelfs_simulate --seed 11 --verbose --fault slow_disk --workload content --nfs-probability 0 --absence-probability 0
 ```
 
-**Cause.** Not traced. It may be a hang, or pacing that is too slow for the limit. Other clients still got `ENOSPC` until the end, after up to 16 s each.
+**Cause.** Pacing, not a hang. A trace showed that the fill ended after 57 s, with about 600 rows. Two disks then had 1.9 to 2.3 MiB against a margin of 2.0 MiB, so `WriteLimiter`
+allowed each shard 4 to 9 KB/s. Removing one attribute logs the whole row of 60 KiB, which takes up to 15 s. The rewrites advanced steadily at 0.36 per second, and would have needed about 28 minutes.
+The rate below the margin is 1/256 of the usable space per second, even for rewrites whose space compaction returns. A row for each attribute, and a higher rate for rewrites, were not tried.
 
-**Tests.** This run is the expected failure `KnownIssueWritesToSmallDisksFinish`. The searches for planted bugs omit the phase, as they did before it existed,
+With other schedules the run [exhausted a disk](full-voter-exhausts-its-disk.md), which is fixed, or passed. It blocks only if a small disk is at its margin when the cluster becomes full.
+A higher rate for rewrites would have to spend half of that disk's 1.7 MiB within one flush, and the compaction needs the other half, so the fix is a row for each large attribute.
+
+**Tests.** That seed no longer fails. `KnownIssueWritesToSmallDisksFinish` runs seed 3289, and accepts this failure and no other. The searches for planted bugs omit the phase, as they did before it existed,
 because its failure ends a search early. Ordinary seeds keep it. Remove `may_fill_small_disks` with the fix.

@@ -10,3 +10,4 @@
 - [A backlog of removed files failed the garbage check (no product bug)](simulation-orphan-backlog.md)
 - [The soak test could fail in its cleanup](soak-cleanup.md)
 - [A test of mapped stores could wait for the node that it had stopped](split-write-test-hangs.md)
+- [A test in the Linux guest times out without any output](guest-hangs-silently.md)

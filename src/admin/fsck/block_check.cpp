@@ -9,18 +9,8 @@ namespace {
 using metadata::InodeRow;
 using metadata::Key;
 using metadata::Table;
+using server::BlockSummary;
 
-// The block rows of one inode.
-struct BlockSummary {
-  // A missing inode is passed as an empty one.
-  [[nodiscard]] bool matches_inode(const InodeRow& row) const {
-    return block_count == row.block_count &&
-           end_index <= metadata::file::get_covering_blocks({0, row.size}).end;
-  }
-
-  uint64_t block_count = 0;
-  uint64_t end_index = 0;
-};
 using BlockSummaries = std::map<InodeId, BlockSummary>;
 
 // Compares each page of a shard's inodes with the blocks in the same range of inode numbers.
@@ -29,14 +19,31 @@ class BlockCheck {
   BlockCheck(Context& context, ShardId shard) : context_(context), shard_(shard) {}
 
   Task<Status> check_inodes() {
-    CO_RETURN_IF_ERROR(co_await context_.scan_pages(
-        shard_, Table::kInode,
-        [this](std::vector<storage::Row> rows) { return check_page(std::move(rows)); }));
-    CO_RETURN_IF_ERROR(status_);
-    co_return co_await check_range({}, Key(Table::kBlock).get_prefix_end());
+    for (std::optional<InodeId> first_inode = InodeId(); first_inode;) {
+      server::BlockComparison comparison;
+      if (context_.can_use_summaries()) {
+        CO_ASSIGN_OR_RETURN(comparison, co_await context_.call_shard(
+                                            shard_, server::CompareBlocksRequest{*first_inode}));
+        context_.count_rows(comparison.row_count);
+      }
+      if (!comparison.is_consistent)
+        CO_RETURN_IF_ERROR(co_await check_rows(*first_inode, comparison.next_inode));
+      first_inode = comparison.next_inode;
+    }
+    co_return Status();
   }
 
  private:
+  Task<Status> check_rows(InodeId first_inode, std::optional<InodeId> next_inode) {
+    next_block_key_ = server::make_range_begin(Table::kBlock, first_inode);
+    CO_RETURN_IF_ERROR(co_await context_.scan_range_pages(
+        shard_, std::string(server::make_range_begin(Table::kInode, first_inode)),
+        std::string(server::make_range_end(Table::kInode, next_inode)),
+        [this](std::vector<storage::Row> rows) { return check_page(std::move(rows)); }));
+    CO_RETURN_IF_ERROR(status_);
+    co_return co_await check_range({}, server::make_range_end(Table::kBlock, next_inode));
+  }
+
   Task<> check_page(std::vector<storage::Row> rows) {
     std::map<InodeId, InodeRow> inodes;
     for (const storage::Row& row : rows) {
@@ -88,10 +95,9 @@ class BlockCheck {
   Task<Result<BlockSummaries>> summarize_blocks(Key begin, Key end) {
     BlockSummaries summaries;
     CO_RETURN_IF_ERROR(co_await context_.scan_range<metadata::file::ExtentList>(
-        shard_, begin, end, 2, [&](std::string_view key, const auto& /*extents*/) {
-          BlockSummary& summary = summaries[InodeId(Key::parse_integer(key, 0))];
-          ++summary.block_count;
-          summary.end_index = Key::parse_integer(key, 1) + 1;
+        shard_, std::string(begin), std::string(end), 2,
+        [&](std::string_view key, const auto& /*extents*/) {
+          summaries[InodeId(Key::parse_integer(key, 0))].add_block(key);
         }));
     co_return summaries;
   }

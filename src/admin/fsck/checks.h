@@ -12,6 +12,8 @@ Task<Status> check_tree(Context& context);
 Task<Status> check_intents(Context& context);
 // Each inode has as many blocks as it counts, and none beyond its size.
 Task<Status> check_blocks(Context& context);
+// The total of each directory is the sum over its tree, unless the cluster is counting its files.
+Task<Status> check_usage(Context& context);
 // No ended session has kept a lock or a request record.
 Task<Status> check_sessions(Context& context);
 // The replicas of each shard have the same rows at one log index.

@@ -101,7 +101,7 @@ class ChunkCheck {
     // The history is last, so the scan finds the rows that enter it meanwhile.
     for (const Key prefix : std::array{Key(Table::kBlock), Key(Table::kHistory, Table::kBlock)}) {
       CO_RETURN_IF_ERROR(co_await context_.scan_range_pages(
-          shard_, prefix, prefix.get_prefix_end(),
+          shard_, std::string(prefix), std::string(prefix.get_prefix_end()),
           [this](std::vector<storage::Row> rows) { return check_page(std::move(rows)); }));
     }
     const TimePoint deadline = get_loop().get_time() + context_.get_options().settle_timeout;
@@ -143,7 +143,7 @@ class ChunkCheck {
       CO_ASSIGN_OR_RETURN(const auto row, co_await context_.read_row<metadata::InodeRow>(
                                               shard_, metadata::make_inode_key(inode), 1));
       // A repair also erases the kMixedFile rows of removed files.
-      if (!repairs_damage_ && (!row || row->link_count == 0)) continue;
+      if (!repairs_damage_ && (!row || row->is_orphan())) continue;
       context_.add_finding(
           DamageKind::kMixedContent,
           fmt::format("inode {} may have only part of the changes that a forced recovery discarded",
@@ -276,7 +276,8 @@ class ChunkCheck {
     if (erasure && erasure->contains_block(block_index)) co_return false;
     CO_ASSIGN_OR_RETURN(const auto row, co_await context_.read_row<metadata::InodeRow>(
                                             shard_, metadata::make_inode_key(inode), 1));
-    if (!row || row->link_count == 0) co_return false;
+    // A snapshot does not keep the files that were in the trash.
+    if (!row || (tag == SnapshotTag() ? row->is_orphan() : row->link_count == 0)) co_return false;
     CO_ASSIGN_OR_RETURN(const auto extents,
                         co_await context_.read_row<ExtentList>(shard_, block_key, 2));
     co_return extents&& std::ranges::count(*extents, use.chunk, &metadata::file::Extent::chunk) > 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
 namespace reelfs::admin::fsck {
@@ -13,11 +14,13 @@ constexpr Duration kProgressInterval = 1s;
 constexpr size_t kNodesPerWorker = 4;
 
 Task<> visit_next_shards(ShardId& next_shard, std::span<const ShardInfo> shards,
-                         const std::function<Task<Status>(ShardId)>& function, Status& outcome) {
+                         const std::function<Task<Status>(ShardId)>& function,
+                         size_t& finished_count, Status& outcome) {
   while (next_shard.value < shards.size() && outcome.has_value()) {
     const ShardInfo& shard = shards[std::exchange(next_shard, next_shard.get_next()).value];
     if (shard.is_abandoned) continue;
     Status status = co_await function(shard.id);
+    ++finished_count;
     if (outcome.has_value()) outcome = std::move(status);
   }
 }
@@ -52,8 +55,15 @@ void Context::begin_phase(std::string name) {
   report_progress(phase_);
 }
 
+bool Context::can_use_summaries() const {
+  return connection_.get_map().feature_version >= kFeatureVersion4 &&
+         !should_force_path("fsck.read_whole_rows");
+}
+
 Task<Status> Context::visit_shards(size_t shard_count,
                                    std::function<Task<Status>(ShardId)> function) {
+  shard_count_ = shard_count;
+  finished_shard_count_ = 0;
   ShardId next_shard;
   Status outcome;
   std::vector<Task<>> workers;
@@ -62,15 +72,15 @@ Task<Status> Context::visit_shards(size_t shard_count,
   const std::shared_ptr<const ClusterMap> map = connection_.share_map();
   while (workers.size() < worker_count) {
     workers.push_back(visit_next_shards(next_shard, std::span(map->shards).first(shard_count),
-                                        function, outcome));
+                                        function, finished_shard_count_, outcome));
   }
   co_await wait_for_all(std::move(workers));
   co_return outcome;
 }
 
-Task<Status> Context::scan_range_pages(ShardId shard, metadata::Key begin, metadata::Key end,
+Task<Status> Context::scan_range_pages(ShardId shard, std::string begin, std::string end,
                                        PageVisitor visitor) {
-  server::ScanRowsRequest request{std::string(begin), std::string(end)};
+  server::ScanRowsRequest request{std::move(begin), std::move(end)};
   while (true) {
     CO_ASSIGN_OR_RETURN(server::RowPage page, co_await connection_.get_router().call_leader(
                                                   shard, request, kShardCallTimeout));
@@ -94,7 +104,9 @@ void Context::count_rows(size_t row_count) {
   if (!options_.report_progress || get_loop().get_time() - progress_time_ < kProgressInterval)
     return;
   progress_time_ = get_loop().get_time();
-  options_.report_progress(fmt::format("{}: {} rows", phase_, phase_row_count_));
+  options_.report_progress(fmt::format("{}: {} rows; this pass has finished {} of {} shards",
+                                       phase_, phase_row_count_, finished_shard_count_,
+                                       shard_count_));
 }
 
 }  // namespace reelfs::admin::fsck

@@ -10,7 +10,7 @@
 #include "base/codec.h"
 #include "metadata/keys.h"
 #include "metadata/repair/messages.h"
-#include "server/requests.h"
+#include "server/row_summaries.h"
 #include "storage/row.h"
 
 namespace reelfs::admin::fsck {
@@ -28,13 +28,15 @@ using RequestsByShard = std::multimap<ShardId, Request>;
 
 struct RepairPlan {
   [[nodiscard]] bool is_empty() const {
-    return partitions.empty() && links.empty() && blocks.empty() && sessions.empty();
+    return partitions.empty() && links.empty() && blocks.empty() && sessions.empty() &&
+           !wrong_usage_generation;
   }
 
   RequestsByShard<RepairPartitionRequest> partitions;
   RequestsByShard<RepairLinksRequest> links;
   RequestsByShard<RepairBlocksRequest> blocks;
   RequestsByShard<PurgeSessionRequest> sessions;
+  std::optional<uint64_t> wrong_usage_generation;
 };
 
 // What the checks of one run share: access to the rows, and the report.
@@ -65,22 +67,31 @@ class Context {
   void report_progress(const std::string& line) const;
   // Names the work that the progress lines describe.
   void begin_phase(std::string name);
+  void count_rows(size_t row_count);
+
+  // True if the nodes serve the requests of server/row_summaries.h.
+  [[nodiscard]] bool can_use_summaries() const;
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_shard(ShardId shard, Request request) {
+    return connection_.get_router().call_leader(shard, std::move(request), kShardCallTimeout);
+  }
 
   // Runs `function` for the shards below `shard_count`, several at a time. Returns the first error.
   Task<Status> visit_shards(size_t shard_count, std::function<Task<Status>(ShardId)> function);
   // Passes the rows of a table to `visitor` in key order. The pages are read at different instants.
   Task<Status> scan_pages(ShardId shard, metadata::Table table, PageVisitor visitor) {
     const metadata::Key prefix(table);
-    return scan_range_pages(shard, prefix, prefix.get_prefix_end(), std::move(visitor));
+    return scan_range_pages(shard, std::string(prefix), std::string(prefix.get_prefix_end()),
+                            std::move(visitor));
   }
-  Task<Status> scan_range_pages(ShardId shard, metadata::Key begin, metadata::Key end,
+  Task<Status> scan_range_pages(ShardId shard, std::string begin, std::string end,
                                 PageVisitor visitor);
 
   // Calls `visitor(key, row)` for each row with begin <= key < end that has `integer_count` key
   // integers and a value of type Row, and reports the others.
   template <typename Row, typename Visitor>
-  Task<Status> scan_range(ShardId shard, metadata::Key begin, metadata::Key end,
-                          size_t integer_count, Visitor visitor) {
+  Task<Status> scan_range(ShardId shard, std::string begin, std::string end, size_t integer_count,
+                          Visitor visitor) {
     co_return co_await scan_range_pages(shard, begin, end, [&](std::vector<storage::Row> rows) {
       return visit_page<Row>(shard, std::move(rows), integer_count, visitor);
     });
@@ -89,8 +100,8 @@ class Context {
   Task<Status> scan_table(ShardId shard, metadata::Table table, size_t integer_count,
                           Visitor visitor) {
     const metadata::Key prefix(table);
-    return scan_range<Row>(shard, prefix, prefix.get_prefix_end(), integer_count,
-                           std::move(visitor));
+    return scan_range<Row>(shard, std::string(prefix), std::string(prefix.get_prefix_end()),
+                           integer_count, std::move(visitor));
   }
 
   // Returns nullopt if the row is absent or malformed.
@@ -109,13 +120,12 @@ class Context {
   // Returns nullopt, and reports the row once, if it is malformed.
   template <typename Row>
   std::optional<Row> decode_row(ShardId shard, const storage::Row& row, size_t integer_count) {
-    Result<Row> value = decode_value<Row>(row.value);
-    if (value && row.key.size() == 1 + integer_count * sizeof(uint64_t)) return std::move(*value);
-    report_malformed_row(shard, row.key);
-    return std::nullopt;
+    std::optional<Row> value = server::decode_well_formed_row<Row>(row, integer_count);
+    if (!value) report_malformed_row(shard, row.key);
+    return value;
   }
 
- private:
+  // Like scan_range, for `rows`.
   template <typename Row, typename Visitor>
   Task<> visit_page(ShardId shard, std::vector<storage::Row> rows, size_t integer_count,
                     Visitor& visitor) {
@@ -125,8 +135,9 @@ class Context {
     }
     co_return;
   }
+
+ private:
   void report_malformed_row(ShardId shard, std::string_view key);
-  void count_rows(size_t row_count);
 
   ClusterConnection& connection_;
   FsckOptions options_;
@@ -139,6 +150,9 @@ class Context {
   RepairPlan repair_plan_;
   std::string phase_;
   uint64_t phase_row_count_ = 0;
+  // Of the latest call of visit_shards.
+  size_t shard_count_ = 0;
+  size_t finished_shard_count_ = 0;
   TimePoint progress_time_;
 };
 

@@ -2,37 +2,37 @@
 
 #include <algorithm>
 
-#include "base/hash.h"
+#include "server/row_summaries.h"
 
 namespace reelfs::admin::fsck {
-namespace {
 
-// The result is odd, so that no multiple below kMaximumLinkCount is 0.
-uint16_t hash_link_directory(InodeId inode, InodeId directory) {
-  const metadata::Key bytes(metadata::Table::kLink, inode.value, directory.value);
-  return static_cast<uint16_t>(compute_keyed_hash({}, bytes) | 1U);
-}
+using server::hash_link_directory;
 
-}  // namespace
-
-void InodeIndex::add_inode(InodeId id, const metadata::InodeRow& row) {
-  auto& [blocks, directories] = shards_[get_home_shard(id).value];
+void InodeIndex::add_plain_inode(InodeId id, FileType type, uint16_t directory_hash) {
+  std::vector<Block>& blocks = shards_[get_home_shard(id).value].blocks;
   if (blocks.empty() || (id.value - blocks.back().first_id.value) >> kOffsetBits != 0) {
     if (!blocks.empty()) blocks.back().inodes.shrink_to_fit();
     blocks.push_back({id});
   }
-  const bool has_overflow_counts = row.link_count != 1;
-  if (has_overflow_counts) overflow_counts_[id].link_count = row.link_count;
+  blocks.back().inodes.push_back(
+      {.offset = static_cast<uint16_t>(id.value - blocks.back().first_id.value),
+       .type = static_cast<uint16_t>(type),
+       .directory_balance = directory_hash});
+}
+
+void InodeIndex::add_inode(InodeId id, const metadata::InodeRow& row) {
   const bool is_directory = row.type == FileType::kDirectory;
   const uint32_t rowless_link_count = is_directory ? 0 : row.link_count - row.link_row_count;
-  blocks.back().inodes.push_back(
-      {static_cast<uint16_t>(id.value - blocks.back().first_id.value),
-       static_cast<uint16_t>(row.type),
-       static_cast<uint16_t>(rowless_link_count > 0 && row.link_directory == InodeId()),
-       static_cast<uint16_t>(has_overflow_counts), 0,
-       static_cast<uint16_t>(rowless_link_count * hash_link_directory(id, row.link_directory))});
+  add_plain_inode(id, row.type, rowless_link_count * hash_link_directory(id, row.link_directory));
+  auto& [blocks, directories] = shards_[get_home_shard(id).value];
+  Inode& inode = blocks.back().inodes.back();
+  if (rowless_link_count > 0 && row.link_directory == InodeId()) inode.lacks_link_directory = 1;
+  if (row.link_count != 1) {
+    inode.has_overflow_counts = 1;
+    overflow_counts_[id].link_count = row.link_count;
+  }
   if (is_directory && row.link_count > 0) {
-    directories.push_back({id, row.parent, row.permissions});
+    directories.push_back({id, row.parent, hash_permissions(row.permissions)});
   }
 }
 
@@ -55,6 +55,13 @@ void InodeIndex::count_link_directory(InodeId id, InodeId directory) {
     inode->directory_balance -= hash_link_directory(id, directory);
 }
 
+void InodeIndex::mark_unlinked(InodeId id) {
+  Inode& inode = *find_inode(id);
+  inode = {.offset = inode.offset, .type = inode.type, .has_overflow_counts = 1};
+  overflow_counts_.erase(id);
+  if (Directory* const directory = find_directory(id)) directory->is_unlinked = true;
+}
+
 bool InodeIndex::is_above_known_inodes(InodeId id) const {
   if (get_home_shard(id).value >= shards_.size()) return true;
   const std::vector<Block>& blocks = shards_[get_home_shard(id).value].blocks;
@@ -71,10 +78,12 @@ void InodeIndex::visit_inodes(
       auto state =
           inode.directory_balance == 0 ? LinkDirectoryState::kCorrect : LinkDirectoryState::kWrong;
       if (inode.lacks_link_directory != 0) state = LinkDirectoryState::kUnknown;
-      visitor(
-          id, static_cast<FileType>(inode.type),
-          inode.has_overflow_counts != 0 ? overflow_counts_.at(id) : Counts{1, inode.entry_count},
-          state);
+      Counts counts{1, inode.entry_count};
+      if (inode.has_overflow_counts != 0) {
+        const auto position = overflow_counts_.find(id);
+        counts = position == overflow_counts_.end() ? Counts() : position->second;
+      }
+      visitor(id, static_cast<FileType>(inode.type), counts, state);
     }
   }
 }
@@ -93,9 +102,14 @@ InodeIndex::Inode* InodeIndex::find_inode(InodeId id) {
   if (next_block == blocks.begin()) return nullptr;
   auto& [first_id, inodes] = *std::prev(next_block);
   const uint64_t offset = id.value - first_id.value;
+  if (offset < inodes.size() && inodes[offset].offset == offset) return &inodes[offset];
   const auto inode = std::ranges::lower_bound(
       inodes, offset, {}, [](Inode element) -> uint64_t { return element.offset; });
   return inode != inodes.end() && inode->offset == offset ? &*inode : nullptr;
+}
+
+uint64_t hash_permissions(const Permissions& permissions) {
+  return compute_keyed_hash(HashKey(), encode_value(permissions));
 }
 
 }  // namespace reelfs::admin::fsck

@@ -26,21 +26,32 @@ class InodeIndex {
   struct Directory {
     InodeId id;
     InodeId parent;
-    Permissions permissions;
+    // ACLs can be a hundred times as large as this structure.
+    uint64_t permissions_hash = 0;
     uint16_t found_partition_count = 0;
+    // See mark_unlinked.
+    bool is_unlinked : 1 = false;
     // For the search for loops.
-    bool is_visited = false;
-    bool is_on_path = false;
+    bool is_visited : 1 = false;
+    bool is_on_path : 1 = false;
   };
 
   explicit InodeIndex(size_t shard_count) : shards_(shard_count) {}
 
   // The inodes of one shard are added in ascending order.
   void add_inode(InodeId id, const metadata::InodeRow& row);
+  // See server::PlainInode.
+  void add_plain_inode(InodeId id, FileType type, uint16_t directory_hash);
   // Increments the entry count of inode `id`. Returns its type, or std::nullopt if it is unknown.
   std::optional<FileType> count_entry(InodeId id);
   // Records that `directory` has an entry of inode `id` without a link row.
   void count_link_directory(InodeId id, InodeId directory);
+  bool has_type(InodeId id, FileType type) {
+    const Inode* const inode = find_inode(id);
+    return inode != nullptr && static_cast<FileType>(inode->type) == type;
+  }
+  // Treats the known inode `id`, for which no entry was counted, as having no link.
+  void mark_unlinked(InodeId id);
   bool contains_inode(InodeId id) { return find_inode(id) != nullptr; }
   [[nodiscard]] bool is_above_known_inodes(InodeId id) const;
   void visit_inodes(
@@ -59,7 +70,8 @@ class InodeIndex {
     uint16_t offset : kOffsetBits;
     uint16_t type : 3;
     uint16_t lacks_link_directory : 1;
-    // Unless its counts are in overflow_counts_, an inode has one link and at most one entry.
+    // If set, the counts are in overflow_counts_, or are 0 if that lacks them. Otherwise the inode
+    // has one link and at most one entry.
     uint16_t has_overflow_counts : 1;
     uint16_t entry_count : 1;
     // A hash of link_directory for each link without a row, minus the same for those entries.
@@ -83,5 +95,7 @@ class InodeIndex {
   std::vector<Shard> shards_;
   absl::btree_map<InodeId, Counts> overflow_counts_;
 };
+
+[[nodiscard]] uint64_t hash_permissions(const Permissions& permissions);
 
 }  // namespace reelfs::admin::fsck

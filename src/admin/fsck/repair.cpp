@@ -1,7 +1,9 @@
 #include "admin/fsck/repair.h"
 
 #include "admin/display_text.h"
+#include "admin/map_change.h"
 #include "admin/path_resolver.h"
+#include "controller/requests.h"
 
 namespace reelfs::admin::fsck {
 namespace {
@@ -114,6 +116,15 @@ Task<std::vector<std::string>> apply_repairs(Context& context) {
   co_await sender.send_requests(plan.links);
   co_await sender.send_requests(plan.blocks);
   co_await sender.send_requests(plan.sessions);
+  if (plan.wrong_usage_generation) {
+    const Status status = co_await change_cluster_map(
+        context.get_connection(), controller::RecountUsageRequest{*plan.wrong_usage_generation});
+    if (status) {
+      context.record_repair("started a new count of the usage of all directories");
+    } else {
+      context.report_progress("the repair of the usage failed: " + describe_error(status.error()));
+    }
+  }
   co_return std::exchange(context.get_report().repairs, {});
 }
 

@@ -1,6 +1,7 @@
 #include "admin/fsck/tree_scan.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
@@ -10,6 +11,8 @@
 #include "admin/fsck/inode_index.h"
 #include "metadata/directory_rows.h"
 #include "metadata/orphan_row.h"
+#include "metadata/trash/rows.h"
+#include "runtime/test_hooks.h"
 
 namespace reelfs::admin::fsck {
 namespace {
@@ -48,8 +51,12 @@ class TreeScanner {
     const size_t shard_count = map_->shards.size();
     CO_RETURN_IF_ERROR(co_await context_.visit_shards(
         shard_count, [this](ShardId shard) { return scan_inodes(shard); }));
+    for (const auto& [inode, entries] : collected_entries_) detailed_inodes_.insert(inode);
+    for (const auto& [link, directory] : unmatched_link_rows_) detailed_inodes_.insert(link.first);
     CO_RETURN_IF_ERROR(co_await context_.visit_shards(
         shard_count, [this](ShardId shard) { return scan_partitions(shard); }));
+    CO_RETURN_IF_ERROR(co_await context_.visit_shards(
+        shard_count, [this](ShardId shard) { return exclude_deleted_inodes(shard); }));
     for (const auto& [shard, entry] : lowest_new_entries_)
       suspect_dangling_entry(entry.first, entry.second);
     for (const auto& [link, directory] : unmatched_link_rows_) {
@@ -80,20 +87,111 @@ class TreeScanner {
         {{kind, fmt::format(format, std::forward<Arguments>(arguments)...)}, std::move(witnesses)});
   }
 
+  // Reads one page from `begin` on. Passes each inode to one of the visitors, in ascending order.
+  // Returns the next page's key.
+  Task<Result<std::optional<std::string>>> visit_inode_page(
+      ShardId shard, std::string begin,
+      absl::FunctionRef<void(InodeId, const server::PlainInode&)> visit_plain_inode,
+      absl::FunctionRef<void(std::string_view, const metadata::InodeRow&)> visit_row) {
+    CO_ASSIGN_OR_RETURN(
+        const server::InodeSummary summary,
+        co_await context_.call_shard(shard, server::SummarizeInodesRequest{std::move(begin)}));
+    context_.count_rows(summary.plain_inodes.size() + summary.other_rows.size());
+    InodeId id;
+    auto plain_inode = summary.plain_inodes.begin();
+    const auto visit_plain_inodes_through = [&](uint64_t last_id) {
+      for (; plain_inode != summary.plain_inodes.end() &&
+             id.value + plain_inode->id_increment <= last_id;
+           ++plain_inode) {
+        id.value += plain_inode->id_increment;
+        visit_plain_inode(id, *plain_inode);
+      }
+    };
+    for (const storage::Row& row : summary.other_rows) {
+      const auto inode = context_.decode_row<metadata::InodeRow>(shard, row, 1);
+      if (!inode) continue;
+      visit_plain_inodes_through(parse_inode(row.key).value);
+      visit_row(row.key, *inode);
+    }
+    visit_plain_inodes_through(UINT64_MAX);
+    co_return summary.next_key;
+  }
+
+  // Every file that was deleted between the two passes would be a suspect.
+  Task<Status> exclude_deleted_inodes(ShardId shard) {
+    if (!context_.can_use_summaries()) co_return Status();
+    std::deque<InodeId> candidates;
+    index_.visit_inodes(shard,
+                        [&](InodeId id, FileType, InodeIndex::Counts counts, auto /*state*/) {
+                          if (counts.link_count > 0 && counts.entry_count == 0)
+                            candidates.push_back(id);
+                        });
+    const auto exclude_candidates_before = [&](std::string_view key) {
+      for (; !candidates.empty() && metadata::make_inode_key(candidates.front()) < key;
+           candidates.pop_front()) {
+        record_coverage("fsck.deleted_inode_excluded");
+        index_.mark_unlinked(candidates.front());
+      }
+    };
+    const auto keep_inode = [&](InodeId id, const auto& /*inode*/) {
+      exclude_candidates_before(metadata::make_inode_key(id));
+      if (!candidates.empty() && candidates.front() == id) candidates.pop_front();
+    };
+    const auto visit_row = [&](std::string_view key, const metadata::InodeRow& row) {
+      if (row.link_count > 0) keep_inode(parse_inode(key), row);
+    };
+    while (!candidates.empty()) {
+      CO_ASSIGN_OR_RETURN(const auto next_key,
+                          co_await visit_inode_page(
+                              shard, std::string(metadata::make_inode_key(candidates.front())),
+                              keep_inode, visit_row));
+      exclude_candidates_before(
+          next_key.value_or(std::string(Key(Table::kInode).get_prefix_end())));
+    }
+    co_return Status();
+  }
+
   Task<Status> scan_inodes(ShardId shard) {
     std::set<InodeId> unlinked_inodes;
-    CO_RETURN_IF_ERROR(co_await context_.scan_table<metadata::InodeRow>(
-        shard, Table::kInode, 1, [&](std::string_view key, const metadata::InodeRow& row) {
-          const InodeId inode = parse_inode(key);
-          if (get_home_shard(inode) != shard) {
-            add_suspect(DamageKind::kMalformedRow, {}, "inode {} is stored on shard {}", inode,
-                        shard);
-            return;
-          }
-          index_.add_inode(inode, row);
-          ++result_.inode_count;
-          if (row.type == FileType::kDirectory) ++result_.directory_count;
-          if (row.link_count == 0) unlinked_inodes.insert(inode);
+    std::map<InodeId, metadata::TrashSequence> trash_sequences;
+    const auto add_plain_inode = [this](InodeId id, const server::PlainInode& inode) {
+      index_.add_plain_inode(id, inode.type, inode.directory_hash);
+      ++result_.inode_count;
+    };
+    const auto add_row = [&](std::string_view key, const metadata::InodeRow& row) {
+      const InodeId inode = parse_inode(key);
+      if (get_home_shard(inode) != shard) {
+        add_suspect(DamageKind::kMalformedRow, {}, "inode {} is stored on shard {}", inode, shard);
+        return;
+      }
+      index_.add_inode(inode, row);
+      ++result_.inode_count;
+      if (row.type == FileType::kDirectory) ++result_.directory_count;
+      if (row.link_count == 0) unlinked_inodes.insert(inode);
+      if (row.trash_sequence == metadata::TrashSequence()) return;
+      trash_sequences[inode] = row.trash_sequence;
+      if (row.link_count > 0) {
+        add_suspect(DamageKind::kWrongLinkCount, {locate_inode(inode)},
+                    "inode {} has links but is in the trash", inode);
+      }
+    };
+    if (context_.can_use_summaries()) {
+      for (std::optional<std::string> begin = ""; begin;) {
+        CO_ASSIGN_OR_RETURN(begin,
+                            co_await visit_inode_page(shard, *begin, add_plain_inode, add_row));
+      }
+    } else {
+      CO_RETURN_IF_ERROR(
+          co_await context_.scan_table<metadata::InodeRow>(shard, Table::kInode, 1, add_row));
+    }
+    // Before the orphans, so that a file that expires meanwhile is found in at least one table.
+    std::set<InodeId> trashed_inodes;
+    CO_RETURN_IF_ERROR(co_await context_.scan_table<metadata::trash::TrashRow>(
+        shard, Table::kTrash, 1, [&](std::string_view key, const metadata::trash::TrashRow& row) {
+          const auto sequence = trash_sequences.find(row.inode);
+          if (sequence != trash_sequences.end() &&
+              sequence->second.value == Key::parse_integer(key, 0))
+            trashed_inodes.insert(row.inode);
         }));
     CO_RETURN_IF_ERROR(co_await context_.scan_table<metadata::OrphanRow>(
         shard, Table::kOrphan, 1, [&](std::string_view key, metadata::OrphanRow /*row*/) {
@@ -103,6 +201,7 @@ class TreeScanner {
                       "inode {} has links but is queued for reclamation", inode);
         }));
     for (const InodeId inode : unlinked_inodes) {
+      if (trashed_inodes.contains(inode)) continue;
       add_suspect(DamageKind::kOrphanInode, {locate_inode(inode)},
                   "inode {} has no links but is not queued for reclamation", inode);
     }
@@ -135,17 +234,62 @@ class TreeScanner {
           partition.entry_balance = static_cast<int64_t>(row.entry_count);
           partition.subdirectory_balance = static_cast<int64_t>(row.subdirectory_count);
         }));
-    CO_RETURN_IF_ERROR(co_await context_.scan_table<metadata::BucketRow>(
-        shard, Table::kBucket, 2, [&](std::string_view key, const metadata::BucketRow& bucket) {
-          for (const metadata::BucketEntry& entry : bucket) {
-            check_entry_position(shard, key, entry, partitions[parse_inode(key)]);
-            check_entry_target(parse_inode(key), entry);
-            collect_entry(shard, key, entry);
-          }
-        }));
+    CO_RETURN_IF_ERROR(co_await scan_entries(shard, partitions));
     for (const auto& [directory, partition] : partitions)
       check_counters(shard, directory, partition);
     co_return Status();
+  }
+
+  Task<Status> scan_entries(ShardId shard, PartitionScans& partitions) {
+    const auto check_bucket = [&](std::string_view key, const metadata::BucketRow& bucket) {
+      for (const metadata::BucketEntry& entry : bucket) {
+        check_entry_position(shard, key, entry, partitions[parse_inode(key)]);
+        check_entry_target(parse_inode(key), entry);
+        collect_entry(shard, key, entry);
+      }
+    };
+    const std::string table_end(Key(Table::kBucket).get_prefix_end());
+    for (std::string end(Key{Table::kBucket}); end != table_end;) {
+      const std::string begin = std::exchange(end, table_end);
+      if (context_.can_use_summaries()) {
+        CO_ASSIGN_OR_RETURN(
+            server::EntrySummary summary,
+            co_await context_.call_shard(shard, server::SummarizeEntriesRequest{begin}));
+        end = summary.next_key.value_or(table_end);
+        if (try_count_plain_entries(summary.plain_entries, partitions)) {
+          context_.count_rows(summary.other_rows.size());
+          co_await context_.visit_page<metadata::BucketRow>(shard, std::move(summary.other_rows), 2,
+                                                            check_bucket);
+          continue;
+        }
+      }
+      record_coverage("fsck.whole_entries_read");
+      CO_RETURN_IF_ERROR(
+          co_await context_.scan_range<metadata::BucketRow>(shard, begin, end, 2, check_bucket));
+    }
+    co_return Status();
+  }
+
+  // Counts none and returns false if the name or the link id of any entry is needed.
+  bool try_count_plain_entries(const std::vector<server::PlainEntries>& directories,
+                               PartitionScans& partitions) {
+    for (const auto& [directory, first_hash, last_hash, targets] : directories) {
+      const PartitionScan& partition = partitions[directory];
+      if (first_hash < partition.start || last_hash >= partition.end) return false;
+      for (const auto [inode, type] : targets) {
+        if (!index_.has_type(inode, type) || detailed_inodes_.contains(inode)) return false;
+      }
+    }
+    for (const server::PlainEntries& entries : directories) {
+      context_.count_rows(entries.targets.size());
+      result_.entry_count += entries.targets.size();
+      partitions[entries.directory].entry_balance -= std::ssize(entries.targets);
+      for (const auto [inode, type] : entries.targets) {
+        index_.count_entry(inode);
+        index_.count_link_directory(inode, entries.directory);
+      }
+    }
+    return true;
   }
 
   void collect_entry(ShardId shard, std::string_view key, const metadata::BucketEntry& entry) {
@@ -185,7 +329,7 @@ class TreeScanner {
                   "the partition of directory {} on shard {} covers [{}, {}), but the layout needs "
                   "[{}, {})",
                   id, shard, row.start, row.end, start, end);
-    } else if (row.permissions != directory->permissions) {
+    } else if (hash_permissions(row.permissions) != directory->permissions_hash) {
       add_suspect(
           DamageKind::kWrongPartitionPermissions, std::move(witnesses),
           "the partition of directory {} on shard {} has other permissions than the directory", id,
@@ -195,7 +339,7 @@ class TreeScanner {
 
   void check_partition_count(const InodeIndex::Directory& directory) {
     const size_t expected_count = std::max<size_t>(get_layout(directory.id).size(), 1);
-    if (directory.found_partition_count == expected_count) return;
+    if (directory.is_unlinked || directory.found_partition_count == expected_count) return;
     std::vector<RowAddress> witnesses = {locate_inode(directory.id)};
     for (const ShardId shard : unfound_partitions_[directory.id])
       witnesses.push_back({shard, Table::kPartition, directory.id});
@@ -222,7 +366,7 @@ class TreeScanner {
     ++result_.entry_count;
     --partition.entry_balance;
     if (entry.target.type == FileType::kDirectory) --partition.subdirectory_balance;
-    const NameHash hash = compute_name_hash(map_->name_hash_key, entry.name);
+    const NameHash hash = compute_name_hash(*map_, entry.name);
     if (hash == metadata::parse_bucket_hash(key) && partition.start <= hash && hash < partition.end)
       return;
     add_suspect(DamageKind::kMisplacedEntry, {locate_inode(entry.target.inode)},
@@ -353,6 +497,8 @@ class TreeScanner {
   std::map<InodeId, metadata::LayoutRow> layouts_;
   // The directory of each link row whose entry the scan has not found yet.
   absl::btree_map<std::pair<InodeId, LinkId>, InodeId> unmatched_link_rows_;
+  // The inodes whose entries are collected, or must be matched with link rows.
+  absl::flat_hash_set<InodeId> detailed_inodes_;
   // The shards of each layout on which the scan has not found a partition yet.
   std::map<InodeId, std::vector<ShardId>> unfound_partitions_;
   // See handle_unknown_target. The key is the shard of the target.

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/vector_state.h"
 
 namespace reelfs::chunk {
 namespace {
@@ -69,6 +70,7 @@ void compute_fragments(std::span<const CodeInput> inputs, std::span<const CodeOu
   });
   ec_encode_data(static_cast<int>(length), input_count, output_count, tables.data(), sources.data(),
                  destinations.data());
+  clear_upper_vector_state();
 }
 
 }  // namespace reelfs::chunk

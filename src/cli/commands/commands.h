@@ -18,17 +18,21 @@ void add_export_command(CLI::App& app);
 void add_snapshot_command(CLI::App& app);
 void add_format_command(CLI::App& app);
 void add_fsck_command(CLI::App& app);
+void add_import_command(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_inspection_commands(CLI::App& app);
 void add_issue_credentials_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_node_command(CLI::App& app);
+void add_prepare_suspend_command(CLI::App& app);
 void add_recover_command(CLI::App& app);
 void add_authority_command(CLI::App& app);
 void add_renew_credentials_command(CLI::App& app);
 void add_revoke_credentials_command(CLI::App& app);
 void add_server_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_trash_commands(CLI::App& app);
+void add_usage_commands(CLI::App& app);
 
 // Runs `action` when `command` is chosen. An error is printed and gives the exit code 1.
 void set_command_action(CLI::App& command, std::function<Status()> action);

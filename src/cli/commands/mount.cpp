@@ -7,6 +7,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/config/client_config.h"
+#include "fuse/restart/restart_request.h"
 
 namespace reelfs::cli {
 namespace {
@@ -15,6 +16,7 @@ struct MountArguments {
   std::string config_path;
   std::string server_address;
   std::string source;
+  bool restarts = false;
   // Longer than a commit in a local network, so that its reply and the caller's next request need
   // no wake-up.
   uint32_t busy_poll_microseconds = 2000;
@@ -42,7 +44,8 @@ std::string describe_invalid_context(const std::string& flag) {
   return std::regex_match(flag, pattern) ? "" : flag + " is not of the form context=LABEL";
 }
 
-Status mount_file_system(MountArguments arguments) {
+// `predecessor` is null for a new mount.
+Status serve_file_system(MountArguments arguments, fuse::Predecessor* predecessor) {
   ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(arguments.config_path));
   arguments.options.client = config.client;
   arguments.options.client.preferred_address = arguments.server_address;
@@ -53,10 +56,29 @@ Status mount_file_system(MountArguments arguments) {
   if (!arguments.source.empty()) {
     arguments.options.kernel_flags.push_back("fsname=" + escape_mount_option(arguments.source));
   }
-  return fuse::run_mount(arguments.options, [&] {
+  const auto create_process = [&] {
     return create_client_process(config,
-                                 std::chrono::microseconds(arguments.busy_poll_microseconds));
-  });
+                                 std::chrono::microseconds(arguments.busy_poll_microseconds),
+                                 {.handshake_thread_count = 1});
+  };
+  return predecessor == nullptr
+             ? fuse::run_mount(arguments.options, create_process)
+             : fuse::resume_mount(arguments.options, create_process, *predecessor);
+}
+
+Status mount_file_system(MountArguments arguments) {
+  if (arguments.restarts) return fuse::request_restart(arguments.options.mount_point);
+  ASSIGN_OR_RETURN(std::optional<fuse::Predecessor> predecessor, fuse::connect_to_predecessor());
+  if (!predecessor) {
+    ASSIGN_OR_RETURN(arguments.options.command, fuse::read_daemon_command(arguments.config_path));
+    return serve_file_system(std::move(arguments), nullptr);
+  }
+  arguments.options.command = predecessor->offer.command;
+  arguments.options.mount_point = predecessor->offer.command.mount_point;
+  arguments.config_path = predecessor->offer.command.config_path;
+  Status status = serve_file_system(std::move(arguments), &*predecessor);
+  if (!status) std::ignore = predecessor->channel.send_value(status);
+  return status;
 }
 
 }  // namespace
@@ -81,6 +103,20 @@ void add_mount_command(CLI::App& app) {
                   "The most microseconds to poll for the next request or reply while a core is "
                   "idle; 0 saves power")
       ->capture_default_str();
+  const std::map<std::string, fuse::KernelCacheMode> cache_modes = {
+      {"full", fuse::KernelCacheMode::kFull},
+      {"names", fuse::KernelCacheMode::kNames},
+      {"off", fuse::KernelCacheMode::kOff}};
+  command
+      .add_option_function<std::string>(
+          "--kernel-cache-mode",
+          [arguments, cache_modes](const std::string& name) {
+            arguments->options.kernel_cache_mode = cache_modes.at(name);
+          },
+          "What the kernel may cache of leased directories: names and attributes, names, or "
+          "nothing")
+      ->check(CLI::IsMember(cache_modes))
+      ->default_str("full");
   command.add_flag("--kernel-cache")->description("Has no effect; accepted for old fstab entries");
   command
       .add_option("--cached-inodes", arguments->options.cached_inode_limit,
@@ -89,6 +125,19 @@ void add_mount_command(CLI::App& app) {
       ->capture_default_str();
   command.add_option("MOUNTPOINT", arguments->options.mount_point, "An existing directory")
       ->required();
+  CLI::Option* const restart = command.add_flag(
+      "--restart", arguments->restarts,
+      "Replace the daemon of MOUNTPOINT with one of the installed release, which rereads the "
+      "config and the credentials. Open files and locks continue.");
+  for (CLI::Option* option : command.get_options()) {
+    if (option != restart && option != command.get_help_ptr() && option->nonpositional())
+      restart->excludes(option);
+  }
+  command.get_option("--config")->required(false);
+  command.parse_complete_callback([arguments] {
+    if (!arguments->restarts && arguments->config_path.empty())
+      throw CLI::RequiredError("--config");
+  });
   set_command_action(command, [arguments] { return mount_file_system(*arguments); });
 }
 

@@ -49,22 +49,30 @@ Task<Status> print_snapshots(admin::ClusterConnection& connection,
 }
 
 Task<Status> print_diff(admin::ClusterConnection& connection, const SnapshotArguments& arguments) {
-  CO_ASSIGN_OR_RETURN(
-      const admin::SnapshotDiff diff,
-      co_await admin::compare_snapshots(connection, arguments.earlier_name, arguments.name));
-  const auto& paths = arguments.lists_removals ? diff.removed_paths : diff.changed_paths;
-  const auto has_line_break = [](const std::string& path) {
-    return path.find_first_of("\r\n") != std::string::npos;
+  const auto check_path = [&](const std::string& path) -> Status {
+    if (arguments.uses_null_separator || path.find_first_of("\r\n") == std::string::npos) return {};
+    return make_error(ErrorCode::kInvalidArgument, "the path {:?} has a line break; use --null",
+                      path);
   };
-  if (const auto path = std::ranges::find_if(paths, has_line_break);
-      path != paths.end() && !arguments.uses_null_separator) {
-    co_return make_error(ErrorCode::kInvalidArgument, "the path {:?} has a line break; use --null",
-                         *path);
+  const auto print_path = [&](const std::string& path) -> Status {
+    RETURN_IF_ERROR(check_path(path));
+    // rsync takes a line that begins with '#' or ';' for a comment.
+    const std::string line = "./" + path + (arguments.uses_null_separator ? '\0' : '\n');
+    std::ignore = std::fwrite(line.data(), 1, line.size(), stdout);
+    return {};
+  };
+  const auto visit_changed_path = [&](const std::string& path) {
+    return arguments.lists_removals ? Status() : print_path(path);
+  };
+  CO_ASSIGN_OR_RETURN(const admin::SnapshotDiff diff,
+                      co_await admin::compare_snapshots(connection, arguments.earlier_name,
+                                                        arguments.name, visit_changed_path));
+  if (arguments.lists_removals) {
+    // Scripts delete these paths, so a failure prints none.
+    for (const std::string& path : diff.removed_paths) CO_RETURN_IF_ERROR(check_path(path));
+    for (const std::string& path : diff.removed_paths) CO_RETURN_IF_ERROR(print_path(path));
   }
-  // rsync takes a line that begins with '#' or ';' for a comment.
-  for (const std::string& path : paths)
-    fmt::print("./{}{}", path, arguments.uses_null_separator ? '\0' : '\n');
-  if (std::fflush(stdout) != 0)
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
     co_return make_error(ErrorCode::kIoError, "cannot write the paths to standard output");
   co_return Status();
 }

@@ -26,9 +26,11 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path, PeerR
 }
 
 Result<std::unique_ptr<RealProcess>> create_client_process(const ClientConfig& config,
-                                                           Duration busy_poll_limit) {
-  return RealProcess::create(
-      {.credentials = config.credentials, .busy_poll_limit = busy_poll_limit});
+                                                           Duration busy_poll_limit,
+                                                           NetworkOptions network) {
+  return RealProcess::create({.credentials = config.credentials,
+                              .network = std::move(network),
+                              .busy_poll_limit = busy_poll_limit});
 }
 
 }  // namespace reelfs::cli

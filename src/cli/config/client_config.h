@@ -17,6 +17,7 @@ struct ClientConfig {
 Result<ClientConfig> load_client_config(const std::filesystem::path& path,
                                         PeerRole minimum_role = PeerRole::kClient);
 Result<std::unique_ptr<RealProcess>> create_client_process(const ClientConfig& config,
-                                                           Duration busy_poll_limit = {});
+                                                           Duration busy_poll_limit = {},
+                                                           NetworkOptions network = {});
 
 }  // namespace reelfs::cli

@@ -9,6 +9,7 @@
 #include "controller/placement/initial_map.h"
 #include "runtime/real/named_thread.h"
 #include "runtime/real/network/tcp_record_network.h"
+#include "runtime/real/system_limits.h"
 #include "storage/rocksdb_store.h"
 
 namespace reelfs::cli {
@@ -27,6 +28,9 @@ Result<std::unique_ptr<storage::KeyValueStore>> open_store_on_new_thread(
 
 constexpr int64_t kMinimumCacheMebibytes = 16;
 constexpr int64_t kMinimumReserveMebibytes = 32;
+// The index of a log of creates has 4% of its size, and a restart reads the whole log.
+constexpr uint64_t kLogBytesPerCacheByte = 4;
+constexpr uint64_t kMaximumLogBytes = uint64_t{16} << 30;
 constexpr int64_t kMaximumHandshakeThreadCount = 64;
 // Longer than a sync of the log, or a round trip within a data center.
 constexpr int64_t kDefaultBusyPollMicroseconds = 500;
@@ -78,6 +82,9 @@ void read_node_options(ConfigReader& reader, server::NodeOptions& node) {
                                              std::chrono::weeks(1) / 1s)) {
     node.controller.dead_node_timeout = std::chrono::seconds(*count);
   }
+  node.log.follower_absence_timeout = node.controller.dead_node_timeout;
+  node.log.extended_segment_count =
+      std::min(node.cache_bytes * kLogBytesPerCacheByte, kMaximumLogBytes) / node.log.segment_bytes;
   uint32_t& partition_limit = node.metadata.splits.partition_limit;
   partition_limit =
       reader.read_integer("directory_partition_limit", Presence::kOptional, 1, partition_limit)
@@ -192,9 +199,24 @@ Status check_data_disk_paths(const std::string& data_directory,
   }
   return {};
 }
+
+size_t choose_default_cache_bytes(const std::filesystem::path& config_path, uint64_t memory_bytes) {
+  constexpr uint64_t kMemoryDivisor = 4;
+  size_t node_count = 0;
+  std::error_code error;
+  const std::filesystem::path path = normalize_path(config_path);
+  for (std::filesystem::directory_iterator entry(path.parent_path().parent_path(), error), end;
+       entry != end; entry.increment(error)) {
+    if (entry->path().filename().string().starts_with("node-")) ++node_count;
+  }
+  return std::max(memory_bytes / kMemoryDivisor / std::max<size_t>(node_count, 1),
+                  storage::kDefaultCacheBytes);
+}
+
 Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(ConfigReader reader, ConfigReader::open_file(path));
   ServerConfig config;
+  config.node.cache_bytes = choose_default_cache_bytes(path, read_memory_limit_bytes());
   read_node_options(reader, config.node);
   read_nfs_options(reader, config.node);
   read_floating_addresses(reader, config);

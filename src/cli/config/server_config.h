@@ -20,6 +20,10 @@ struct ServerConfig {
 
 Result<ServerConfig> load_server_config(const std::filesystem::path& path);
 
+// Divides a quarter of `memory_bytes` among the directories node-* beside that of `config_path`,
+// which belong to the nodes of this machine. Returns at least storage::kDefaultCacheBytes.
+size_t choose_default_cache_bytes(const std::filesystem::path& config_path, uint64_t memory_bytes);
+
 inline constexpr size_t kMaximumDataDiskCount = 256;
 
 // Fails if one of the paths equals or contains another. Does not access them, as a disk may hang.

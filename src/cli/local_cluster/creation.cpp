@@ -7,6 +7,7 @@
 #include "cli/local_files.h"
 #include "runtime/real/core_count.h"
 #include "runtime/real/network/tcp_socket.h"
+#include "runtime/real/system_limits.h"
 #include "storage/cache_sizes.h"
 
 namespace reelfs::cli {
@@ -69,8 +70,7 @@ bool does_local_cluster_exist(const std::filesystem::path& directory) {
 
 Status create_local_cluster(const std::filesystem::path& directory, LocalClusterOptions options) {
   const size_t core_count = count_usable_cores();
-  options =
-      size_local_cluster(options, core_count, sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  options = size_local_cluster(options, core_count, read_memory_limit_bytes());
   ASSIGN_OR_RETURN(const uint16_t base_port, choose_base_port(options));
   RETURN_IF_ERROR(ensure_directory(directory));
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory(directory, 0s));

@@ -152,15 +152,47 @@ void add_activity_metrics(const server::NodeActivity& activity, MetricSamples& s
                       maintenance.scrubbed_bytes);
 }
 
+void add_directory_metrics(const admin::DirectoryUsage& directory, MetricSamples& samples) {
+  if (!directory.usage) return;
+  // Prometheus refuses a whole scrape for one label that is not UTF-8.
+  const std::string quoted_path = fmt::format("{:?}", directory.path);
+  const prometheus::Labels labels = {{"path", quoted_path.substr(1, quoted_path.size() - 2)}};
+  samples.add_gauge("directory_bytes", "Size of the files in the tree, without holes.",
+                    directory.usage->bytes, labels);
+  samples.add_gauge("directory_entries", "Files and directories in the tree.",
+                    directory.usage->get_entry_count(), labels);
+  const std::optional<Quota>& quota = directory.quota;
+  if (!quota) return;
+  if (quota->byte_limit)
+    samples.add_gauge("quota_byte_limit", "Limit of directory_bytes.", *quota->byte_limit, labels);
+  if (quota->entry_limit) {
+    samples.add_gauge("quota_entry_limit", "Limit of directory_entries.", *quota->entry_limit,
+                      labels);
+  }
+  samples.add_gauge("quota_used_ratio", "The larger of the used shares of both limits.",
+                    directory.get_used_share(), labels);
+  samples.add_gauge("quota_level", "1 if new files are refused, and 2 if new data is too.",
+                    static_cast<int>(quota->level), labels);
+}
+
+void add_usage_metrics(const admin::UsageReport& report, MetricSamples& samples) {
+  samples.add_gauge("usage_complete", "0 while the cluster counts its files.", report.is_complete);
+  for (const auto& directory : report.largest_directories)
+    add_directory_metrics(directory, samples);
+  for (const auto& directory : report.quotas) add_directory_metrics(directory, samples);
+}
+
 }  // namespace
 
 std::string format_metrics(const controller::NodeStatus& status,
                            const std::optional<server::NodeActivity>& activity,
-                           size_t divergent_replica_count) {
+                           size_t divergent_replica_count,
+                           const std::optional<admin::UsageReport>& usage) {
   MetricSamples samples;
   samples.add_gauge("responsive", "1 if the node has started and every event loop answers.",
                     activity.has_value());
   if (activity) add_activity_metrics(*activity, samples);
+  if (usage) add_usage_metrics(*usage, samples);
   samples.add_gauge("uptime_seconds", "Time since the node started.",
                     std::chrono::duration<double>(status.uptime).count());
   samples.add_gauge("map_version", "Version of the node's cluster map.", status.map_version.value);
@@ -171,6 +203,10 @@ std::string format_metrics(const controller::NodeStatus& status,
                       status.shard_request_count);
   samples.add_gauge("divergent_replicas", "Shard replicas that the node found to differ.",
                     divergent_replica_count);
+  samples.add_gauge("demoted", "1 if the node avoids leaderships and mounts, because it lags.",
+                    status.health.is_demoted);
+  samples.add_gauge("loop_lag_seconds", "The time that the event loops lost in the last 30 s.",
+                    std::chrono::duration<double>(status.health.loop_lag).count());
   samples.add_gauge("disk_low_on_space", "1 if the node refuses new data.", status.is_low_on_space);
   add_disk_metrics(/*is_serving=*/true, status.disk_usage, status.disk_report, status.scrub, {},
                    samples);

@@ -90,13 +90,15 @@ Task<HttpResponse> MonitoringServer::build_document(const std::string& path) {
     std::string metrics = co_await collect_metrics();
     co_return {HttpStatus::kOk, std::move(metrics), "text/plain; version=0.0.4"};
   }
-  if (path != "/status.json" && path != "/activity.json") {
-    co_return {HttpStatus::kNotFound,
-               "The pages are /, /health, /metrics, /status.json and /activity.json."};
-  }
   using enum ClusterView::Document;
-  Result<std::string> json =
-      co_await view_.value().fetch_document(path == "/status.json" ? kStatus : kActivity);
+  const std::map<std::string_view, ClusterView::Document> documents{
+      {"/status.json", kStatus}, {"/activity.json", kActivity}, {"/usage.json", kUsage}};
+  const auto document = documents.find(path);
+  if (document == documents.end()) {
+    co_return {HttpStatus::kNotFound,
+               "The pages are /, /health, /metrics, /status.json, /activity.json and /usage.json."};
+  }
+  Result<std::string> json = co_await view_.value().fetch_document(document->second);
   if (!json) co_return {HttpStatus::kUnavailable, describe_error(json.error())};
   co_return {HttpStatus::kOk, std::move(*json), "application/json"};
 }
@@ -111,7 +113,14 @@ Task<std::string> MonitoringServer::collect_metrics() {
     });
     if (co_await result.wait_for(kCounterTimeout)) activity = result.take_ready_value();
   }
-  co_return format_metrics(node_.get_statistics(), activity, node_.get_divergent_replica_count());
+  const controller::NodeStatus status = node_.get_statistics();
+  // One node reports the usage, which is the same for all.
+  const bool leads_controller = std::ranges::any_of(status.replicas, [](const auto& replica) {
+    return replica.group.shard == kControllerShard && replica.is_serving;
+  });
+  std::optional<admin::UsageReport> usage;
+  if (leads_controller && activity) usage = co_await view_.value().get_recent_usage();
+  co_return format_metrics(status, activity, node_.get_divergent_replica_count(), usage);
 }
 
 }  // namespace reelfs::cli

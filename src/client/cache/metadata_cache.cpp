@@ -58,12 +58,23 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
   const EntryName& name = request.entry;
   const LeaseScope scope = get_directory_scope(detail);
   std::optional<CachedLookup> cached = values_.find_lookup(name, scope);
+  if (!cached) {
+    // The fetch of a subdirectory leases its name.
+    bool has_waited = co_await directory_prefetcher_.wait_for_fetch(name.directory);
+    has_waited |= co_await directory_prefetcher_.wait_for_fetch(values_.find_listed_inode(name));
+    if (has_waited && lease_.use_lease()) cached = values_.find_lookup(name, scope);
+  }
   const RefusalSubject subject{name.directory, ReadKind::kEntries};
   if (!cached && is_refused(subject) && client_.get_router().is_busy()) {
     Result<Attributes> reply = co_await client_.call(route_, request);
     // A subdirectory's name has a key of its own.
     if (reply && reply->type == FileType::kDirectory) refusals_.erase(subject);
     co_return reply;
+  }
+  if (!cached && client_.get_router().try_claim_output_lookup(name.directory)) {
+    Result<Attributes> reply = co_await client_.call(route_, request);
+    // A subdirectory is part of later path walks, so its name is leased below.
+    if (!reply || reply->type != FileType::kDirectory || !lease_.use_lease()) co_return reply;
   }
   // After a refusal, a single lookup shows whether a page would be granted.
   const bool has_content_key = values_.contains_key({name.directory, LeaseScope::kContent});
@@ -78,16 +89,23 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
   }
   if (cached) {
     record_coverage("lease.lookup_from_cache");
+    directory_prefetcher_.record_hit(name.directory);
     co_return cached->make_reply(request.credentials);
   }
   const uint64_t name_hash = compute_crc32c(name.name);
   const LeaseOptions options{scope, recent_reads_.contains({name.directory, name_hash}),
                              should_force_path("lease.request_absence_key")};
   const LeaseEpoch epoch = lease_.get_holder().epoch;
+  const TimePoint start_time = get_loop().get_time();
   CO_ASSIGN_OR_RETURN(auto response, co_await call_with_lease(request, options, subject));
+  directory_prefetcher_.record_wait(start_time);
   const std::optional<Attributes>& found = response.read_response;
   store_lookup(name, scope, response);
   if (!response.grant && !found && !response.is_refused) record_read(name.directory, name_hash);
+  if (!response.is_refused) {
+    directory_prefetcher_.record_lookup_miss(request,
+                                             found ? found->type : std::optional<FileType>());
+  }
   // The gateway may combine an entry that it has just read with cached permissions. Those were
   // current at that time only if the lease has lasted until then.
   if (found && found->type == FileType::kDirectory && scope == LeaseScope::kPath &&
@@ -98,12 +116,17 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
   co_return take_read_response(response);
 }
 
-Task<> MetadataCache::lease_absence(LookupRequest request) {
+Task<> MetadataCache::lease_entry(LookupRequest request, LeaseOptions options) {
   if (!co_await lease_.acquire_lease()) co_return;
-  const auto response = co_await call_with_lease(
-      request, {.directory_scope = LeaseScope::kPath, .leases_absence = true},
-      {request.entry.directory, ReadKind::kEntries});
-  if (response) store_lookup(request.entry, LeaseScope::kPath, *response);
+  const auto response =
+      co_await call_with_lease(request, options, {request.entry.directory, ReadKind::kEntries});
+  if (response) store_lookup(request.entry, options.directory_scope, *response);
+}
+
+bool MetadataCache::may_prefetch_entries(InodeId directory) {
+  return !is_snapshot_inode(directory) && !is_refused({directory, ReadKind::kEntries}) &&
+         !path_refresher_.is_output_directory(directory) &&
+         !client_.get_metadata_budget().is_exhausted() && lease_.use_lease();
 }
 
 void MetadataCache::store_lookup(const EntryName& name, LeaseScope directory_scope,
@@ -126,14 +149,15 @@ void MetadataCache::store_lookup(const EntryName& name, LeaseScope directory_sco
 }
 
 std::optional<Result<Attributes>> MetadataCache::find_entry_without_groups(
-    const LookupRequest& request, LookupDetail detail) {
+    const LookupRequest& request, LookupDetail detail, SearchVerifier is_search_verified) {
   if (!lease_.use_lease()) return std::nullopt;
   const auto cached = values_.find_lookup(request.entry, get_directory_scope(detail));
-  if (!cached ||
-      depends_on_groups(request.credentials, cached->directory_permissions, kAccessExecute)) {
-    return std::nullopt;
-  }
-  return cached->make_reply(request.credentials);
+  if (!cached) return std::nullopt;
+  const bool needs_groups =
+      depends_on_groups(request.credentials, cached->directory_permissions, kAccessExecute);
+  if (needs_groups && !is_search_verified(cached->directory_permissions)) return std::nullopt;
+  directory_prefetcher_.record_hit(request.entry.directory);
+  return cached->make_reply(needs_groups ? Credentials{kRootUser} : request.credentials);
 }
 
 Task<Result<Attributes>> MetadataCache::read_attributes(InodeId inode, LeaseScope directory_scope) {
@@ -197,19 +221,30 @@ Task<Result<OpenResponse>> MetadataCache::open_file(OpenRequest request) {
   if ((request.access_mask & kAccessWrite) != 0)
     co_return co_await client_.call(route_, std::move(request));
   const InodeId inode = request.inode;
+  co_await file_prefetcher_.wait_for_fetch(inode);
   const CachedInode* cached = co_await revalidate_inode(inode, LeaseScope::kContent);
   if (cached != nullptr && cached->token && cached->token->access_mask == request.access_mask) {
     record_coverage("lease.open_from_cache");
     CO_RETURN_IF_ERROR(
         check_inode_access(request.credentials, cached->attributes, request.access_mask));
-    co_return OpenResponse{cached->attributes, *cached->token, cached->content};
+    OpenResponse reply{cached->attributes, *cached->token, cached->content};
+    if (auto content = file_prefetcher_.record_open_hit(request, reply.attributes))
+      reply.content = std::move(content);
+    co_return reply;
   }
   // A lookup has leased the attributes, unless the caller opens by inode number.
   if (cached == nullptr && !is_refused({inode, ReadKind::kAttributes}) && record_read(inode, 0) &&
       lease_.use_lease())
     static_cast<void>(co_await get_attributes(inode));
+  CO_ASSIGN_OR_RETURN(OpenResponse reply, co_await open_and_store_file(request));
+  file_prefetcher_.record_open_miss(request, reply.attributes);
+  co_return reply;
+}
+
+Task<Result<OpenResponse>> MetadataCache::open_and_store_file(OpenRequest request) {
+  const InodeId inode = request.inode;
   CO_ASSIGN_OR_RETURN(OpenResponse reply, co_await client_.call(route_, std::move(request)));
-  cached = values_.find_inode(inode, LeaseScope::kContent);
+  const CachedInode* cached = values_.find_inode(inode, LeaseScope::kContent);
   reservation_.set_size(values_.get_byte_count());
   if (cached != nullptr && reply.attributes.type == FileType::kRegular &&
       cached->attributes.change_counter == reply.attributes.change_counter &&
@@ -222,13 +257,31 @@ Task<Result<OpenResponse>> MetadataCache::open_file(OpenRequest request) {
 Task<Result<ReadDirectoryResponse>> MetadataCache::read_directory(ReadDirectoryRequest request) {
   if (request.listing_capability != Capability() || request.returns_replaced_targets)
     co_return co_await client_.call(route_, std::move(request));
+  if (!request.with_attributes) {
+    auto& [user, group, groups] = request.credentials;
+    co_return co_await page_reads_.read_value(
+        {request.directory, request.cookie, request.entry_limit, user, group, std::move(groups)});
+  }
   const bool was_refused = is_refused({request.directory, ReadKind::kEntries});
-  if (!co_await lease_.acquire_lease() || (was_refused && request.with_attributes))
+  if (!co_await lease_.acquire_lease() || was_refused)
     co_return co_await client_.call(route_, std::move(request));
-  if (request.with_attributes) co_return co_await read_and_store_page(std::move(request));
+  co_return co_await read_and_store_page(std::move(request));
+}
+
+Task<Result<ReadDirectoryResponse>> MetadataCache::read_names(PageKey key) {
+  record_coverage("client.page_read");
+  auto& [directory, cookie, entry_limit, user, group, groups] = key;
+  ReadDirectoryRequest request{{user, group, std::move(groups)}, directory, cookie, entry_limit};
+  const bool was_refused = is_refused({directory, ReadKind::kEntries});
+  if (!co_await lease_.acquire_lease()) co_return co_await client_.call(route_, std::move(request));
+  if (request.cookie == DirectoryCookie() && values_.find_page(request) == nullptr) {
+    directory_prefetcher_.record_listing_miss(request);
+    co_await directory_prefetcher_.wait_for_fetch(request.directory);
+  }
   Result<ReadDirectoryResponse> page;
   if (const CachedPage* cached = values_.find_page(request)) {
     record_coverage("lease.listing_from_cache");
+    directory_prefetcher_.record_hit(request.directory);
     CO_RETURN_IF_ERROR(reelfs::check_access(request.credentials, cached->directory_permissions,
                                             FileType::kDirectory, kAccessRead));
     page = cached->response;
@@ -267,8 +320,15 @@ void MetadataCache::store_listed_entries(const ReadDirectoryRequest& request,
       values_.store_inode(*entry.attributes, LeaseScope::kContent);
     }
   }
-  if (request.cookie == DirectoryCookie() && page.is_last_page)
-    values_.mark_complete(request.directory, grant.directory_permissions);
+  if (request.cookie != DirectoryCookie() || !page.is_last_page) return;
+  values_.mark_complete(request.directory, grant.directory_permissions);
+  // A listing with the largest entry_limit has the same entries.
+  const ReadDirectoryRequest whole_listing{.directory = request.directory};
+  CachedPage names{grant.directory_permissions, page};
+  for (DirectoryEntry& entry : names.response.entries) entry.attributes.reset();
+  values_.store_page(whole_listing, names);
+  prefetches_.begin_prefetch(whole_listing);
+  file_prefetcher_.record_listing(request.directory);
 }
 
 Task<const CachedInode*> MetadataCache::revalidate_inode(InodeId inode,
@@ -302,7 +362,9 @@ bool MetadataCache::record_read(InodeId subject, uint64_t read_hash) {
 void MetadataCache::handle_recalls(std::span<const LeaseKey> keys) {
   reservation_.set_size(values_.get_byte_count());
   for (const LeaseKey& key : keys) {
-    if (key.scope == LeaseScope::kContent) prefetches_.forget_lease(key.directory);
+    if (key.scope != LeaseScope::kContent) continue;
+    prefetches_.forget_lease(key.directory);
+    directory_prefetcher_.forget_directory(key.directory);
   }
   for (const RecallHandler& handler : recall_handlers_) handler(keys);
 }

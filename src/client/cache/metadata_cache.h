@@ -2,15 +2,20 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <string>
 
+#include "client/cache/directory_prefetcher.h"
+#include "client/cache/file_prefetcher.h"
 #include "client/cache/path_refresher.h"
 #include "client/cache/prefetch_planner.h"
 #include "client/cache/session_lease.h"
 #include "protocol/data_operations.h"
+#include "protocol/export_operations.h"
 #include "protocol/inode_operations.h"
+#include "runtime/read_coalescer.h"
 
 namespace reelfs::client {
 
@@ -19,6 +24,10 @@ namespace reelfs::client {
 // kDirectoryPermissions adds the current mode and owners to that.
 enum class LookupDetail : uint8_t { kCurrentAttributes, kDirectoryPermissions, kDirectoryIdentity };
 
+// Returns true if the caller is known to have the right to search a directory with these
+// permissions, and false if that is unknown.
+using SearchVerifier = absl::FunctionRef<bool(const Permissions&)>;
+
 // Answers one session's reads from memory while it holds the keys that cover them, and sends the
 // other reads to the cluster. Either way they are linearizable.
 class MetadataCache {
@@ -26,10 +35,11 @@ class MetadataCache {
   MetadataCache(Client& client, Route& route);
 
   Task<Result<Attributes>> lookup_entry(LookupRequest request, LookupDetail detail);
-  // Answers a lookup if that needs neither the cluster nor the
-  // supplementary groups, which `request` may omit.
+  // Answers a lookup if that needs neither the cluster nor the supplementary groups, which
+  // `request` may omit. If the right to search depends on them, `is_search_verified` decides.
   std::optional<Result<Attributes>> find_entry_without_groups(const LookupRequest& request,
-                                                              LookupDetail detail);
+                                                              LookupDetail detail,
+                                                              SearchVerifier is_search_verified);
   Task<Result<Attributes>> get_attributes(InodeId inode) {
     return read_attributes(inode, LeaseScope::kContent);
   }
@@ -42,12 +52,25 @@ class MetadataCache {
   Task<Result<rpc::Empty>> check_access(CheckAccessRequest request);
   Task<Result<std::string>> read_symlink(InodeId inode);
   Task<Result<OpenResponse>> open_file(OpenRequest request);
+  // Asks the cluster, and caches the reply if the file's attributes are cached.
+  Task<Result<OpenResponse>> open_and_store_file(OpenRequest request);
+  Task<Result<OpenDirectoryResponse>> open_directory(OpenDirectoryRequest request) {
+    return client_.call(route_, std::move(request));
+  }
+  // Returns Capability() unless a prefetch has obtained it. That was with any user's credentials.
+  Task<Capability> take_listing_capability(OpenDirectoryRequest request) {
+    return directory_prefetcher_.take_listing_capability(std::move(request));
+  }
   // A page with attributes comes from the cluster, and is cached for the lookups that usually
   // follow. One without them is read again with attributes if such lookups do follow.
   Task<Result<ReadDirectoryResponse>> read_directory(ReadDirectoryRequest request);
-  // Caches that request.entry does not exist, if that is so, even while its directory changes.
-  Task<> lease_absence(LookupRequest request);
+  // Caches the result of `request` if its keys are granted.
+  Task<> lease_entry(LookupRequest request, LeaseOptions options);
+  // False if the entries of `directory` could not be cached, or this session would soon change
+  // them.
+  bool may_prefetch_entries(InodeId directory);
   [[nodiscard]] PathRefresher& get_path_refresher() { return path_refresher_; }
+  [[nodiscard]] SessionLease& get_lease() { return lease_; }
   Task<> release_leases() { return lease_.release_lease(); }
 
   // `handler` gets each key that is recalled or evicted. A cached value does not change before the
@@ -60,12 +83,18 @@ class MetadataCache {
   enum class ReadKind : uint8_t { kEntries, kAttributes };
   using RefusalSubject = std::pair<InodeId, ReadKind>;
 
+  // The directory, cookie and entry limit of a page, and the credentials of its reader.
+  using PageKey =
+      std::tuple<InodeId, DirectoryCookie, uint32_t, UserId, GroupId, std::vector<GroupId>>;
+
   struct Refusal {
     Duration duration{};
     TimePoint end_time;
   };
 
   Task<Result<Attributes>> read_attributes(InodeId inode, LeaseScope directory_scope);
+  // Returns a page without attributes.
+  Task<Result<ReadDirectoryResponse>> read_names(PageKey key);
   Task<Result<ReadDirectoryResponse>> read_and_store_page(ReadDirectoryRequest request);
   // Has no effect without a grant.
   void store_lookup(const EntryName& name, LeaseScope directory_scope,
@@ -99,6 +128,11 @@ class MetadataCache {
   std::vector<RecallHandler> recall_handlers_;
   SessionLease lease_;
   PathRefresher path_refresher_{client_, route_, *this};
+  PrefetchThrottle prefetch_throttle_;
+  DirectoryPrefetcher directory_prefetcher_{*this, prefetch_throttle_};
+  FilePrefetcher file_prefetcher_{client_, route_, *this, prefetch_throttle_};
+  ReadCoalescer<PageKey, Result<ReadDirectoryResponse>> page_reads_{
+      std::bind_front(&MetadataCache::read_names, this)};
 };
 
 }  // namespace reelfs::client

@@ -19,13 +19,16 @@ constexpr int kRenewalWaitFactor = 4;
 constexpr Duration kFollowRouteDelay = 3s;
 constexpr Duration kFollowRouteJitter = 30s;
 constexpr Duration kReleaseTimeout = 250ms;
+// The gateway of a valid lease is probed if it has sent no reply for this long.
+constexpr Duration kGatewayProbeInterval = 300ms;
 
-Task<> release_holder(rpc::Channel& channel, LeaseHolder holder) {
-  static_cast<void>(co_await channel.call(
-      AcknowledgeRecallsRequest{.holder = holder, .is_final = true}, kReleaseTimeout));
+// No change waits for a lease that has expired at its grantors too.
+bool may_delay_changes(TimePoint expiry) {
+  return get_loop().get_time() - (kLeaseExpiryWait - kLeaseDuration) < expiry;
 }
 
 }  // namespace
+
 SessionLease::SessionLease(Client& client, Route& route, LeasedValues& values,
                            RecallHandler before_recall, RecallHandler on_recalled)
     : client_(client),
@@ -51,6 +54,11 @@ Task<bool> SessionLease::acquire_lease() {
   co_return is_enabled_&& start_time < expiry_;
 }
 
+Task<> SessionLease::renew_early(Duration timeout) {
+  start_renewal();
+  if (is_renewing_) co_await renewal_completions_.wait_for(timeout);
+}
+
 bool SessionLease::is_grant_current(LeaseHolder holder, const LeaseGrant& grant) const {
   if (!is_enabled_) return false;
   if (holder.epoch == holder_.epoch && grant.recall_count >= applied_count_) return true;
@@ -65,6 +73,61 @@ Task<> SessionLease::release_lease() {
   co_await release_holder(*epoch_channel_, holder_);
 }
 
+Task<> SessionLease::wait_for_invalidations() {
+  if (dependent_cache_ != nullptr) co_await dependent_cache_->wait_for_invalidations();
+}
+
+Task<> SessionLease::release_holder(rpc::Channel& channel, LeaseHolder holder) {
+  co_await wait_for_invalidations();
+  static_cast<void>(co_await channel.call(
+      AcknowledgeRecallsRequest{.holder = holder, .is_final = true}, kReleaseTimeout));
+}
+
+Task<> SessionLease::release_at_registry(ReleaseLeaseRequest request) {
+  co_await wait_for_invalidations();
+  static_cast<void>(co_await get_gateway_channel().call(request, kLeaseDuration));
+}
+
+Task<> SessionLease::watch_gateway() {
+  NodePool& nodes = client_.get_nodes();
+  TimePoint probe_time = TimePoint::min();
+  while (is_enabled_ && get_loop().get_time() < expiry_) {
+    const size_t gateway_index = route_.lease_node_index.value_or(0);
+    rpc::Channel& channel = get_gateway_channel();
+    const TimePoint reply_time = std::max({probe_time, expiry_ - kLeaseDuration,
+                                           nodes.get_health(gateway_index).last_reply_times[0]});
+    if (const Duration delay = reply_time + kGatewayProbeInterval - get_loop().get_time();
+        delay > Duration()) {
+      if (!co_await nodes.wait_for_close_or_notice(channel, delay)) continue;
+      if (!channel.has_failed() && !nodes.get_selector().is_avoided(gateway_index)) continue;
+      // Leaves the handler of the channel.
+      co_await sleep_for(Duration());
+      // A stopping gateway still serves while the next connection is opened.
+      if (!channel.has_failed()) {
+        start_renewal();
+        continue;
+      }
+    }
+    probe_time = get_loop().get_time();
+    // Another call has failed, so a probe would wait for a doubled silence timeout.
+    if (channel.has_failed() && is_gateway_suspected()) {
+      start_renewal();
+      continue;
+    }
+    // Silence would be detected too late to shorten the lease.
+    const bool is_late = probe_time + client_.get_options().silence_timeout > expiry_;
+    // Probes would add to an overload.
+    const bool is_overloaded = nodes.get_timeout_extension() > Duration();
+    if (is_renewing_ || ((is_late || is_overloaded) && !channel.has_failed())) continue;
+    record_coverage("lease.gateway_probed");
+    if (co_await channel.call(AcknowledgeRecallsRequest{holder_, completed_count_}, kLeaseDuration))
+      continue;
+    if (channel.has_failed()) nodes.suspect_node(gateway_index, route_);
+    start_renewal();
+  }
+  is_watching_gateway_ = false;
+}
+
 rpc::Channel& SessionLease::get_gateway_channel() {
   return client_.get_nodes().get_channel(route_.lease_node_index.value_or(0), route_);
 }
@@ -76,7 +139,8 @@ bool SessionLease::is_gateway_suspected() const {
 
 Task<Result<RecallBatch>> SessionLease::send_renewal() {
   NodePool& nodes = client_.get_nodes();
-  if (is_gateway_suspected() && get_gateway_channel().has_failed())
+  if ((is_gateway_suspected() && get_gateway_channel().has_failed()) ||
+      nodes.get_selector().is_avoided(route_.lease_node_index.value_or(0)))
     follow_route_time_ = TimePoint::min();
   while (true) {
     const TimePoint now = get_loop().get_time();
@@ -92,7 +156,7 @@ Task<Result<RecallBatch>> SessionLease::send_renewal() {
                                    ? holder_
                                    : LeaseHolder{LeaseHolderId(get_loop().generate_random())};
     Result<RecallBatch> batch = co_await get_gateway_channel().call(
-        RenewLeaseRequest{holder, applied_count_}, kRenewalTimeout);
+        RenewLeaseRequest{holder, completed_count_}, kRenewalTimeout);
     if (batch) {
       holder_.id = holder.id;
       // A renewal needs a quorum, as a probe does. Reads through another node would get no keys.
@@ -127,17 +191,24 @@ Task<> SessionLease::renew_lease() {
       listeners.erase(std::exchange(holder_.epoch, batch->epoch));
       listeners[holder_.epoch] = [this](const RecallBatch& recalls) { apply_recalls(recalls); };
       applied_count_ = batch->first_index;
+      completed_count_ = 0;
       if (!is_bug_planted("lease.values_outlast_epoch")) erase_all_values();
       if (applied_count_ > 0) tasks_.spawn_task(acknowledge_recalls());
       // Changes would otherwise wait until the lease at the previous gateway has expired.
       rpc::Channel* previous = std::exchange(epoch_channel_, &get_gateway_channel());
       if (previous != nullptr && previous != epoch_channel_ && !previous->has_failed())
         tasks_.spawn_task(release_holder(*previous, previous_holder));
+      if (registration_ && may_delay_changes(expiry_) &&
+          (registration_ != batch->registration || previous_holder.id != holder_.id))
+        tasks_.spawn_task(release_at_registry({previous_holder, *registration_}));
     }
+    registration_ = batch->registration;
     record_coverage("lease.renewed");
     apply_recalls(*batch);
     expiry_ = (is_bug_planted("lease.timed_from_reply") ? now : send_time) + kLeaseDuration;
     renewal_wait_ = std::max(kMinimumRenewalWait, kRenewalWaitFactor * (now - send_time));
+    if (registration_ && !std::exchange(is_watching_gateway_, true))
+      tasks_.spawn_task(watch_gateway());
   } else {
     follow_route_time_ = now;
     next_renewal_time_ = now + kRenewalRetryDelay;
@@ -161,16 +232,20 @@ void SessionLease::apply_recalls(const RecallBatch& batch) {
 
 void SessionLease::erase_keys(std::span<const LeaseKey> keys) {
   for (const LeaseKey& key : keys) values_.erase_key(key);
+  if (dependent_cache_ != nullptr) dependent_cache_->start_invalidations(keys);
   on_recalled_(keys);
 }
 
 Task<> SessionLease::acknowledge_recalls() {
-  // No change waits for an expired lease, and the next renewal carries the acknowledgment.
-  if (get_loop().get_time() - (kLeaseExpiryWait - kLeaseDuration) >= expiry_) co_return;
   const AcknowledgeRecallsRequest request{holder_, applied_count_};
+  co_await wait_for_invalidations();
+  if (request.holder.epoch != holder_.epoch) co_return;
+  completed_count_ = std::max(completed_count_, request.acknowledged_count);
+  // The next renewal carries the acknowledgment.
+  if (!may_delay_changes(expiry_)) co_return;
   // The recalls of one packet share an acknowledgment.
   co_await sleep_for(Duration());
-  if (request.acknowledged_count == applied_count_)
+  if (request.acknowledged_count == completed_count_)
     static_cast<void>(co_await get_gateway_channel().call(request, kLeaseDuration));
 }
 

@@ -44,6 +44,8 @@ class ChangeHistory {
   // to `change_counter`. It can wait for the changes that are pending now.
   Task<BaseVersion> obtain_base_version(uint64_t change_counter);
 
+  void transfer_state(auto& archive);
+
  private:
   void add_known_change(uint64_t change_counter);
   void set_base_version(uint64_t change_counter);

@@ -110,13 +110,19 @@ Task<> InodeLocks::record_expired_request(const OpenFile* file, FileLock lock) {
   if (lock.type == LockType::kShared) co_return;
   const Semaphore::Permit permit = co_await mutex_.acquire();
   // The range stays, so that `file` keeps failing.
-  const bool is_abandoned = std::exchange(lock.type, LockType::kExclusive) == LockType::kUnlock;
-  const auto is_changed = [&](const HeldRange& range) {
-    return range.file == file && range.is_abandoned != is_abandoned &&
-           range.lock.type == lock.type && has_same_owner(range.lock, lock) &&
-           has_common_byte(range.lock, lock);
-  };
-  if (std::ranges::any_of(ranges_, is_changed)) apply_change({lock, file, is_abandoned});
+  const bool is_unlock = lock.type == LockType::kUnlock;
+  for (HeldRange range : list_replaced_ranges(lock)) {
+    if (range.file != file || range.is_abandoned == is_unlock) continue;
+    range.is_abandoned = is_unlock;
+    range.is_refused = !is_unlock;
+    range.lock.process_id = lock.process_id;
+    apply_change(range);
+  }
+  // After the error of its first unlock, SQLite omits that of its shared range.
+  for (HeldRange& range : ranges_) {
+    range.is_abandoned |= is_unlock && range.file == file && range.lock.type == LockType::kShared &&
+                          has_same_owner(range.lock, lock);
+  }
 }
 
 void InodeLocks::forget_file(const OpenFile* file) {
@@ -129,11 +135,20 @@ bool InodeLocks::has_locks_of(const OpenFile* file) const {
   return std::ranges::find(ranges_, file, &HeldRange::file) != ranges_.end();
 }
 
-std::vector<FileLock> InodeLocks::list_exclusive_locks(const OpenFile* file) const {
+std::vector<FileLock> InodeLocks::list_locks(const OpenFile* file) const {
   std::vector<FileLock> locks;
   for (const HeldRange& range : ranges_) {
-    if (range.lock.type == LockType::kExclusive && !range.is_abandoned &&
-        (file == nullptr || range.file == file))
+    if (!range.is_abandoned && (file == nullptr || range.file == file)) locks.push_back(range.lock);
+  }
+  return locks;
+}
+
+std::vector<FileLock> InodeLocks::list_granted_locks_in_range(const OpenFile* file,
+                                                              const FileLock& lock) const {
+  std::vector<FileLock> locks;
+  for (const HeldRange& range : ranges_) {
+    if (range.file == file && !range.is_abandoned && !range.is_refused &&
+        range.lock.family == lock.family && has_common_byte(range.lock, lock))
       locks.push_back(range.lock);
   }
   return locks;
@@ -186,7 +201,7 @@ Task<Status> InodeLocks::release_abandoned_ranges() {
   }
 }
 
-Task<> InodeLocks::undo_grant(const OpenFile* file, FileLock lock) {
+std::vector<InodeLocks::HeldRange> InodeLocks::list_replaced_ranges(const FileLock& lock) const {
   std::vector<HeldRange> replaced_ranges;
   for (HeldRange range : ranges_) {
     if (!has_same_owner(range.lock, lock) || !has_common_byte(range.lock, lock)) continue;
@@ -194,6 +209,11 @@ Task<> InodeLocks::undo_grant(const OpenFile* file, FileLock lock) {
     range.lock.last_byte = std::min(range.lock.last_byte, lock.last_byte);
     replaced_ranges.push_back(range);
   }
+  return replaced_ranges;
+}
+
+Task<> InodeLocks::undo_grant(const OpenFile* file, FileLock lock) {
+  const std::vector<HeldRange> replaced_ranges = list_replaced_ranges(lock);
   apply_change({lock, file, /*is_abandoned=*/true});
   for (const HeldRange& range : replaced_ranges) apply_change(range);
   for (const HeldRange& range : replaced_ranges) {
@@ -233,7 +253,7 @@ void InodeLocks::apply_change(HeldRange change) {
                                  ? last_byte + 1 == requested.first_byte
                                  : first_byte - 1 == requested.last_byte;
     if (is_adjacent && part.lock.type == requested.type && part.file == change.file &&
-        part.is_abandoned == change.is_abandoned) {
+        part.is_abandoned == change.is_abandoned && part.is_refused == change.is_refused) {
       change.lock.first_byte = std::min(change.lock.first_byte, first_byte);
       change.lock.last_byte = std::max(change.lock.last_byte, last_byte);
       change.request_time = std::min(change.request_time, part.request_time);

@@ -59,18 +59,28 @@ class InodeLocks {
   // Like release_owner, for the ranges that were last locked through `file`. Their owner keeps its
   // other ranges, because the kernel reuses the owner id of a closed file before it releases that.
   Task<Status> release_file(const OpenFile* file);
-  // Records a call that fails because the session has ended. After an unlock, list_exclusive_locks
-  // omits its bytes until the next exclusive request, whose error the caller may ignore.
+  // Records a call that fails because the session has ended. After an unlock, list_locks
+  // omits its bytes and the owner's shared ranges until the next exclusive request, whose error the
+  // caller may ignore.
   Task<> record_expired_request(const OpenFile* file, FileLock lock);
   // Called when `file` is destroyed. Its owners keep their locks.
   void forget_file(const OpenFile* file);
 
+  // False while a refused release is being repeated.
+  [[nodiscard]] bool is_idle() const { return !is_repeating_release_; }
   [[nodiscard]] bool has_locks() const { return !ranges_.empty(); }
   [[nodiscard]] bool has_locks_of(const OpenFile* file) const;
   // Omits the ranges that are being released, and with `file` those of other files.
-  [[nodiscard]] std::vector<FileLock> list_exclusive_locks(const OpenFile* file = nullptr) const;
+  [[nodiscard]] std::vector<FileLock> list_locks(const OpenFile* file = nullptr) const;
+  // The same without refused requests, for the family and the bytes of `lock`.
+  [[nodiscard]] std::vector<FileLock> list_granted_locks_in_range(const OpenFile* file,
+                                                                  const FileLock& lock) const;
   // Returns the offsets at which an exclusive lock begins, and those that follow its last byte.
   [[nodiscard]] std::vector<uint64_t> list_boundaries() const;
+
+  void transfer_state(auto& archive);
+  // Transfers which ranges were last locked through `file`.
+  void transfer_ranges_of(auto& archive, const OpenFile* file);
 
  private:
   struct HeldRange {
@@ -80,10 +90,16 @@ class InodeLocks {
     bool is_abandoned = false;
     // None of its bytes has been locked without interruption since before this time.
     TimePoint request_time = TimePoint::min();
+    // It was requested again after the session had ended.
+    bool is_refused = false;
+
+    void transfer_state(auto& archive);
   };
   using RangePredicate = std::function<bool(const HeldRange&)>;
 
   [[nodiscard]] QueuedRequest* find_oldest_request(const FileLock& lock);
+  // Returns the parts of its owner's ranges that `lock` covers.
+  [[nodiscard]] std::vector<HeldRange> list_replaced_ranges(const FileLock& lock) const;
   Task<Status> release_ranges(RangePredicate is_released);
   static Task<> repeat_release(std::shared_ptr<OpenInode> inode);
   // These require the mutex.

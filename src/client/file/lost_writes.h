@@ -32,6 +32,8 @@ class LostWrites {
     // Returns the first loss of a writable file.
     [[nodiscard]] Status get_write_error() const;
 
+    void transfer_state(auto& archive);
+
    private:
     friend class LostWrites;
 
@@ -50,6 +52,8 @@ class LostWrites {
   [[nodiscard]] bool is_empty() const { return losses_.empty(); }
   [[nodiscard]] bool has_loss(InodeId inode) const { return losses_.contains(inode); }
   [[nodiscard]] std::vector<InodeId> list_inodes() const;
+
+  void transfer_state(auto& archive);
 
  private:
   struct Loss {

@@ -11,12 +11,12 @@
 namespace reelfs::client {
 
 OpenFile::OpenFile(std::shared_ptr<OpenInode> inode, FileAuthority authority,
-                   const OpenOptions& options, const Attributes& attributes,
-                   std::optional<Bytes> content, bool was_created)
+                   const OpenOptions& options, Attributes attributes, std::optional<Bytes> content,
+                   bool was_created)
     : inode_(std::move(inode)),
       authority_(std::make_shared<const FileAuthority>(std::move(authority))),
       options_(options),
-      opened_attributes_(attributes),
+      opened_attributes_(std::move(attributes)),
       was_created_(was_created),
       losses_(inode_->get_session().get_lost_writes(), inode_->get_id(), is_writable()) {
   if (options_.is_direct) return;
@@ -26,6 +26,8 @@ OpenFile::OpenFile(std::shared_ptr<OpenInode> inode, FileAuthority authority,
         return fetch_range(offset, length, /*is_direct=*/false);
       },
       inode_->get_generation(), std::move(content));
+  // A writer would invalidate the content.
+  if (!is_writable()) read_cache_->enable_whole_read();
 }
 
 OpenFile::~OpenFile() { inode_->get_locks().forget_file(this); }
@@ -204,9 +206,13 @@ Task<> OpenFile::record_expired_lock_request(FileLock lock) {
 
 bool OpenFile::has_locks() const { return inode_->get_locks().has_locks_of(this); }
 
-std::vector<FileLock> OpenFile::list_exclusive_locks() const {
-  return inode_->get_locks().list_exclusive_locks(this);
+std::vector<FileLock> OpenFile::list_locks() const { return inode_->get_locks().list_locks(this); }
+
+std::vector<FileLock> OpenFile::list_granted_locks_in_range(const FileLock& lock) const {
+  return inode_->get_locks().list_granted_locks_in_range(this, lock);
 }
+
+bool OpenFile::is_inode_locked() const { return !inode_->get_locks().list_locks().empty(); }
 
 std::vector<uint64_t> OpenFile::list_lock_boundaries() const {
   return inode_->get_locks().list_boundaries();

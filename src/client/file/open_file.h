@@ -22,6 +22,7 @@ namespace reelfs::client {
 class LocatedReader;
 class OpenInode;
 class ReadCache;
+class Session;
 
 struct OpenOptions {
   uint8_t access_mask = kAccessRead;
@@ -42,6 +43,8 @@ struct CreateFileOptions {
   OpenOptions open = {.access_mask = kAccessRead | kAccessWrite};
   // See CreateRequest::is_anonymous.
   bool is_anonymous = false;
+  // See CreateRequest::umasked_bits.
+  uint16_t umasked_bits = 0;
 };
 
 // Ends a blocking lock request, which then returns kInterrupted unless it has acquired the lock.
@@ -67,7 +70,7 @@ class OpenFile {
  public:
   // Called by Session. `content` is the whole content, if the server sent it.
   OpenFile(std::shared_ptr<OpenInode> inode, FileAuthority authority, const OpenOptions& options,
-           const Attributes& attributes, std::optional<Bytes> content, bool was_created);
+           Attributes attributes, std::optional<Bytes> content, bool was_created);
   OpenFile(const OpenFile&) = delete;
   OpenFile& operator=(const OpenFile&) = delete;
   // Without close_file, buffered writes are still sent, and locks stay.
@@ -118,9 +121,12 @@ class OpenFile {
   Task<> record_expired_lock_request(FileLock lock);
   // F_GETLK.
   Task<Result<std::optional<FileLock>>> test_lock(FileLock lock);
-  // These two cover the ranges that were last locked through this file.
+  // These three cover the ranges that were last locked through this file.
   [[nodiscard]] bool has_locks() const;
-  [[nodiscard]] std::vector<FileLock> list_exclusive_locks() const;
+  [[nodiscard]] std::vector<FileLock> list_locks() const;
+  [[nodiscard]] std::vector<FileLock> list_granted_locks_in_range(const FileLock& lock) const;
+  // True if InodeLocks::list_locks has a range of any file of the session.
+  [[nodiscard]] bool is_inode_locked() const;
   // See InodeLocks::list_boundaries.
   [[nodiscard]] std::vector<uint64_t> list_lock_boundaries() const;
 
@@ -138,6 +144,10 @@ class OpenFile {
   // and if it is writable, the inode has no locks, no buffered writes and no failed writes. A write
   // may rely on a lock that was taken through another file.
   [[nodiscard]] bool is_replaceable() const;
+
+  // Saves `file`, or loads it into `session`, which must hold its inode.
+  static void transfer_file(auto& archive, Session& session, std::unique_ptr<OpenFile>& file);
+  void transfer_state(auto& archive);
 
  private:
   Task<Result<ReadResponse>> read_piece(uint64_t offset, size_t length, bool is_direct);

@@ -27,11 +27,32 @@ void OpenInode::buffer_write(const std::shared_ptr<const FileAuthority>& authori
 Task<Result<uint64_t>> OpenInode::send_write(WriteRequest request) {
   request.inode = inode_;
   has_sent_write_ = true;
+  const std::shared_ptr<TimeChange> time_change = std::exchange(next_time_change_, nullptr);
+  if (time_change) request.times = time_change->times;
   ChangeHistory::PendingChange change(history_);
   CO_ASSIGN_OR_RETURN(const WriteResponse response, co_await session_.call(std::move(request)));
   change.record_reply(response.attributes);
   observe_attributes(response.attributes);
+  if (time_change) time_change->was_applied = response.has_set_times;
   co_return response.offset;
+}
+
+Task<bool> OpenInode::try_flush_with_times(const SetAttributesRequest& changes) {
+  SetAttributesRequest other_changes = changes;
+  other_changes.access_time = other_changes.modification_time = std::nullopt;
+  if (has_attribute_changes(other_changes) || !changes.modification_time ||
+      !changes.modification_time->time || (changes.access_time && !changes.access_time->time) ||
+      !session_.get_client().may_send_write_times() ||
+      !write_buffer_.has_single_write(changes.credentials.user)) {
+    co_return false;
+  }
+  const auto change = std::make_shared<TimeChange>(TimeChange{
+      {changes.access_time.value_or(TimeUpdate()).time, *changes.modification_time->time}});
+  next_time_change_ = change;
+  write_buffer_.start_flush();
+  next_time_change_.reset();
+  co_await write_buffer_.flush_segments();
+  co_return change->was_applied;
 }
 
 void OpenInode::observe_attributes(const Attributes& attributes) {

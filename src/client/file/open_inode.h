@@ -7,6 +7,7 @@
 #include "client/file/inode_locks.h"
 #include "client/file/read_cache.h"
 #include "client/file/write_buffer.h"
+#include "protocol/inode_operations.h"
 
 namespace reelfs::client {
 
@@ -26,6 +27,9 @@ class OpenInode final : public std::enable_shared_from_this<OpenInode>, public W
                     std::string_view data);
   // Assigns the request's inode. Returns the offset of the committed data.
   Task<Result<uint64_t>> send_write(WriteRequest request) override;
+  // If `changes` has only explicit times and one write is buffered, commits both together. Returns
+  // false unless the times were set.
+  Task<bool> try_flush_with_times(const SetAttributesRequest& changes);
   Task<Result<std::string>> send_upload(UploadRequest request) override;
   [[nodiscard]] uint32_t get_upload_size() const override;
   void record_lost_write(ErrorCode code) override;
@@ -42,6 +46,14 @@ class OpenInode final : public std::enable_shared_from_this<OpenInode>, public W
   [[nodiscard]] Attributes get_merged_attributes() const;
   [[nodiscard]] const Attributes& get_committed_attributes() const { return attributes_; }
 
+  // A change counter at which the file had no extended attribute. Setting one advances it.
+  void set_attribute_free_counter(const Attributes& attributes) {
+    attribute_free_counter_ = attributes.change_counter;
+  }
+  [[nodiscard]] bool lacks_extended_attributes(const Attributes& attributes) const {
+    return attribute_free_counter_ == attributes.change_counter;
+  }
+
   void invalidate_content() { generation_ = generation_.get_next(); }
   [[nodiscard]] ContentGeneration get_generation() const { return generation_; }
 
@@ -55,9 +67,17 @@ class OpenInode final : public std::enable_shared_from_this<OpenInode>, public W
   [[nodiscard]] ChangeHistory& get_history() { return history_; }
   [[nodiscard]] InodeLocks& get_locks() { return locks_; }
 
+  void transfer_state(auto& archive);
+
  private:
+  struct TimeChange {
+    WriteTimes times;
+    bool was_applied = false;
+  };
+
   static Task<> write_back_periodically(std::shared_ptr<OpenInode> self);
 
+  // A restart of a mount keeps only the members that transfer_state lists.
   Session& session_;
   InodeId inode_;
   Attributes attributes_;
@@ -66,6 +86,9 @@ class OpenInode final : public std::enable_shared_from_this<OpenInode>, public W
   bool is_protected_ = false;
   bool has_write_back_task_ = false;
   bool has_sent_write_ = false;
+  // Set while try_flush_with_times starts its write.
+  std::shared_ptr<TimeChange> next_time_change_;
+  std::optional<decltype(Attributes::change_counter)> attribute_free_counter_;
   InodeLocks locks_{*this};
   WriteBuffer write_buffer_;
 };

@@ -25,8 +25,12 @@ ReadCache::ReadCache(ReadCachePool& pool, FetchFunction fetch_range, ContentGene
       fetch_range_(std::move(fetch_range)),
       generation_(generation),
       content_reservation_(pool.budget_) {
-  if (!whole_content || !(whole_content->empty() || pool_.try_free_memory())) return;
-  whole_content_ = Bytes::copy_from(whole_content->get_view());
+  if (whole_content) store_whole_content(*whole_content);
+}
+
+void ReadCache::store_whole_content(const Bytes& content) {
+  if (!content.empty() && !pool_.try_free_memory()) return;
+  whole_content_ = Bytes::copy_from(content.get_view());
   content_reservation_.set_size(whole_content_->size());
   move_to_list(&pool_.evictable_caches_);
 }
@@ -34,6 +38,13 @@ ReadCache::ReadCache(ReadCachePool& pool, FetchFunction fetch_range, ContentGene
 Task<Result<ReadResponse>> ReadCache::read_range(uint64_t offset, size_t length,
                                                  ContentGeneration generation, uint64_t file_size) {
   if (std::exchange(generation_, generation) != generation) drop_data();
+  if (std::exchange(is_whole_read_enabled_, false) && !whole_content_ && length < file_size &&
+      file_size <= kMaximumWholeReadSize) {
+    // After a failure, which may lie outside the requested range, only that range decides.
+    const Result<ReadResponse> response = co_await fetch_range_(0, file_size);
+    if (response && response->data.size() == response->file_size && generation_ == generation)
+      store_whole_content(response->data);
+  }
   if (whole_content_) {
     co_return ReadResponse{get_clamped_slice(*whole_content_, offset, length),
                            whole_content_->size()};

@@ -27,12 +27,17 @@ class ReadCache : public boost::intrusive::list_base_hook<> {
 
   static constexpr uint64_t kBlockSize = kMaximumTransferSize;
   static constexpr uint64_t kMaximumReadAheadBlocks = 32;
+  // Its transfer takes about as long as a round trip.
+  static constexpr uint32_t kMaximumWholeReadSize = 256 << 10;
 
   ReadCache(ReadCachePool& pool, FetchFunction fetch_range, ContentGeneration generation,
             std::optional<Bytes> whole_content);
   ReadCache(const ReadCache&) = delete;
   ReadCache& operator=(const ReadCache&) = delete;
   ~ReadCache() { move_to_list(nullptr); }
+
+  // Makes the next read fetch the whole file, if it has at most kMaximumWholeReadSize bytes.
+  void enable_whole_read() { is_whole_read_enabled_ = true; }
 
   // Returns a prefix of the range, which is empty only at the end of the file. Requires
   // 0 < length <= kBlockSize. `file_size` is a hint that limits the read-ahead.
@@ -53,6 +58,7 @@ class ReadCache : public boost::intrusive::list_base_hook<> {
 
   void move_to_list(List* list);
   void drop_data();
+  void store_whole_content(const Bytes& content);
   void drop_consumed_blocks(uint64_t end_index);
   void start_read_ahead(uint64_t first_index, uint64_t file_size);
   Task<> fetch_block(uint64_t index, std::shared_ptr<Block> block);
@@ -63,6 +69,7 @@ class ReadCache : public boost::intrusive::list_base_hook<> {
   TimePoint last_read_ahead_time_;
   FetchFunction fetch_range_;
   ContentGeneration generation_;
+  bool is_whole_read_enabled_ = false;
   std::optional<Bytes> whole_content_;
   MemoryBudget::Reservation content_reservation_;
   std::map<uint64_t, std::shared_ptr<Block>> blocks_;

@@ -115,15 +115,18 @@ bool WriteBuffer::must_precede(const Segment& earlier, const Segment& later) con
              earlier.content.get_end();
 }
 
+bool WriteBuffer::fits_one_write() const {
+  const size_t byte_count = dirty_.get_byte_count();
+  return !dirty_.is_empty() && byte_count <= kMaximumTransferSize &&
+         dirty_.get_end() - dirty_.get_begin() == byte_count;
+}
+
 void WriteBuffer::seal_dirty_ranges() {
   if (dirty_.is_empty()) return;
-  const size_t byte_count = dirty_.get_byte_count();
-  const bool fits_one_write =
-      byte_count <= kMaximumTransferSize && dirty_.get_end() - dirty_.get_begin() == byte_count;
   const bool can_share_commit =
       !active_.empty() && active_.back().state >= SegmentState::kAwaitsUpload;
   const bool forces_upload = should_force_path("client.upload_small_write");
-  if (fits_one_write && !can_share_commit && !forces_upload) {
+  if (fits_one_write() && !can_share_commit && !forces_upload) {
     queue_segment(dirty_.take_ranges(0, kMaximumFileSize), SegmentState::kAwaitsWrite);
   }
   seal_windows_below(kMaximumFileSize, forces_upload ? 0 : kMaximumInlineResponseSize);

@@ -66,6 +66,10 @@ class WriteBuffer {
   Task<> write_back_until_empty();
 
   [[nodiscard]] bool is_empty() const { return dirty_.is_empty() && !has_segments(); }
+  // True if a flush would send one WriteRequest of `user`, and nothing is in flight.
+  [[nodiscard]] bool has_single_write(UserId user) const {
+    return !has_segments() && fits_one_write() && dirty_authority_->credentials.user == user;
+  }
   // False if every write that was added at or after `time` has been committed or has failed.
   [[nodiscard]] bool may_have_writes_since(TimePoint time) const {
     return !is_empty() && last_write_time_ >= time;
@@ -93,6 +97,7 @@ class WriteBuffer {
   using SegmentIterator = std::list<Segment>::iterator;
 
   [[nodiscard]] bool has_segments() const { return !active_.empty() || !queued_.empty(); }
+  [[nodiscard]] bool fits_one_write() const;
   [[nodiscard]] size_t get_unstored_limit() const;
   [[nodiscard]] bool exceeds_limits() const;
   [[nodiscard]] bool must_precede(const Segment& earlier, const Segment& later) const;

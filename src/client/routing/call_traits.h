@@ -17,7 +17,15 @@ struct CallTraits {
   // Consecutive for the transfers of a stream, which are striped over gateways by it.
   uint64_t piece_index = 0;
   size_t transfer_size = 0;
+  // False for the requests that an idle client sends too.
+  bool accesses_file = false;
 };
+
+template <typename Request>
+concept FileAccess = Mutation<Request> || requires(Request request) { request.inode; } ||
+                     requires(Request request) { request.entry; } ||
+                     requires(Request request) { request.directory; } ||
+                     requires(Request request) { request.read_request; };
 
 // Larger reads and writes go to a data lane.
 inline constexpr size_t kMaximumMetadataLaneTransfer = size_t{16} << 10;

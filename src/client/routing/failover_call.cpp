@@ -23,10 +23,27 @@ constexpr int kLatencyAverageWeight = 16;
 constexpr int kBulkHedgeDelayFactor = 2;
 // A stream has several such uploads in flight, which share the client's link.
 constexpr int kLargeUploadHedgeDelayFactor = 6;
+// A client is not interactive for this long after a backlog.
+constexpr Duration kBacklogMemory = 1s;
+// The hedge delay of a client that no node has answered yet. It doubles with each pending attempt.
+constexpr Duration kFirstReplyHedgeDelay = 2s;
 
 }  // namespace
 
+FailoverCall::FailoverCall(NodePool& nodes, FailoverState& shared, const Route& route,
+                           CallTraits traits, size_t first_node_index, AttemptFunction attempt)
+    : nodes_(nodes),
+      shared_(shared),
+      route_(route),
+      traits_(traits),
+      first_node_index_(first_node_index),
+      attempt_(attempt) {
+  ++shared_.call_count;
+}
+
 FailoverCall::~FailoverCall() {
+  if (shared_.call_count-- >= rpc::kBacklogRequestCount)
+    shared_.backlog_time = get_loop().get_time();
   if (hedged_node_index_) --nodes_.get_health(*hedged_node_index_).hedged_call_count;
 }
 
@@ -43,6 +60,8 @@ std::vector<size_t> FailoverCall::list_refusing_nodes() const {
 
 Duration FailoverCall::start_due_attempt(TimePoint now) {
   if (now < next_attempt_time_) return next_attempt_time_ - now;
+  if (attempt_count_ == 0) report_interactive_call(now);
+  if (is_waiting_for_first_reply(now)) return get_minimum_hedge_delay();
   if (!try_admit_hedge()) return get_minimum_hedge_delay() / kAdmissionChecksPerHedgeDelay;
   const bool hedges_early = attempt_count_ == 0 && should_force_path("client.hedge_early");
   if (hedges_early) postponement_count_ = kMaximumPostponements;
@@ -51,11 +70,26 @@ Duration FailoverCall::start_due_attempt(TimePoint now) {
       node_index && !would_hedge_wait(*node_index) && !is_sending_upload(now) &&
       !try_postpone_hedge(now)) {
     if (!pending_nodes_.empty()) record_coverage("client.hedged_request");
+    last_attempt_time_ = now;
     tried_nodes_.push_back(*node_index);
     pending_nodes_.push_back(*node_index);
     scope_.spawn_task(run_attempt(*node_index, now));
   }
   return std::max(next_attempt_time_ - now, Duration());
+}
+
+void FailoverCall::report_interactive_call(TimePoint now) {
+  if (traits_.accesses_file && shared_.call_count < rpc::kBacklogRequestCount &&
+      shared_.backlog_time < now - kBacklogMemory)
+    nodes_.get_metadata_endpoint().report_interactive_call();
+}
+
+// When many clients start together, their handshakes queue at every node, and a hedge would add
+// one. A host that is down or cut off does not accept the connection, so its timeouts are normal.
+bool FailoverCall::is_waiting_for_first_reply(TimePoint now) {
+  return !nodes_.has_received_reply() && !pending_nodes_.empty() &&
+         get_channel(pending_nodes_.back()).is_accepted() &&
+         now - last_attempt_time_ < kFirstReplyHedgeDelay * (1 << (pending_nodes_.size() - 1));
 }
 
 Error FailoverCall::get_last_error() const {
@@ -168,7 +202,7 @@ void FailoverCall::handle_final_reply(size_t node_index, Duration latency) {
       nodes_.suspect_node(earlier_index, route_);
     }
   }
-  nodes_.reduce_timeouts(kHedgeLatencyFactor * latency);
+  nodes_.adapt_timeouts(kHedgeLatencyFactor * latency);
   Duration& average = shared_.average_latencies[traits_.is_bulk ? 1 : 0];
   average += (latency - average) / kLatencyAverageWeight;
 }

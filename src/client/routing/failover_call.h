@@ -23,6 +23,9 @@ struct FailoverState {
   // Moving averages, indexed by CallTraits::is_bulk.
   std::array<Duration, 2> average_latencies{};
   TransferLimiter transfer_limiter;
+  size_t call_count = 0;
+  // When call_count last reached rpc::kBacklogRequestCount.
+  TimePoint backlog_time = TimePoint::min();
 };
 
 // The attempts to deliver one request. Another attempt starts, through another node, when one fails
@@ -30,13 +33,7 @@ struct FailoverState {
 class FailoverCall {
  public:
   FailoverCall(NodePool& nodes, FailoverState& shared, const Route& route, CallTraits traits,
-               size_t first_node_index, AttemptFunction attempt)
-      : nodes_(nodes),
-        shared_(shared),
-        route_(route),
-        traits_(traits),
-        first_node_index_(first_node_index),
-        attempt_(attempt) {}
+               size_t first_node_index, AttemptFunction attempt);
   FailoverCall(const FailoverCall&) = delete;
   FailoverCall& operator=(const FailoverCall&) = delete;
   ~FailoverCall();
@@ -66,6 +63,8 @@ class FailoverCall {
   bool would_hedge_wait(size_t node_index);
   bool try_postpone_hedge(TimePoint now);
   bool try_admit_hedge();
+  void report_interactive_call(TimePoint now);
+  bool is_waiting_for_first_reply(TimePoint now);
   bool is_sending_upload(TimePoint now);
   Task<> run_attempt(size_t node_index, TimePoint start_time);
   void handle_final_reply(size_t node_index, Duration latency);
@@ -87,6 +86,7 @@ class FailoverCall {
   Backoff backoff_{4ms, 256ms};
   size_t postponement_count_ = 0;
   TimePoint next_attempt_time_ = TimePoint::min();
+  TimePoint last_attempt_time_;
   std::optional<Error> last_error_;
   bool has_final_reply_ = false;
   // The node whose NodeHealth::hedged_call_count includes this call.

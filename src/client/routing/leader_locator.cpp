@@ -9,6 +9,7 @@ namespace reelfs::client {
 
 void LeaderLocator::set_directory(const NodeDirectory& directory, const NodeSelector& selector) {
   name_hash_key_ = directory.name_hash_key;
+  name_hash_version_ = directory.name_hash_version;
   std::vector<std::optional<size_t>> node_indexes;
   node_indexes.reserve(directory.addresses.size());
   for (const std::string& address : directory.addresses) {
@@ -30,7 +31,8 @@ LeaderLocator::EntryLocation LeaderLocator::locate_entry(const EntryName& entry,
   TrackedDirectory& tracked = directories_[entry.directory];
   EntryLocation location{get_home_shard(entry.directory)};
   if (tracked.layout.size() > 1) {
-    location.shard = find_owner(tracked.layout, compute_name_hash(name_hash_key_, entry.name));
+    location.shard = find_owner(tracked.layout,
+                                compute_name_hash(name_hash_key_, name_hash_version_, entry.name));
   }
   if (tracked.request_count++ == 0) tracked.first_request_time = now;
   if (is_mutation) ++tracked.mutation_count;

@@ -58,6 +58,7 @@ class LeaderLocator {
   };
 
   HashKey name_hash_key_{};
+  NameHashVersion name_hash_version_ = NameHashVersion::kCaseSensitive;
   // Indexed by ShardId.
   std::vector<std::optional<size_t>> leader_indexes_;
   absl::flat_hash_map<InodeId, TrackedDirectory> directories_;

@@ -43,7 +43,14 @@ NodePool::NodePool(Network& network, const ClientOptions& options, CapabilityTab
                           .on_late_answer = [this] { double_timeouts(); }}),
       bulk_endpoint_(network,
                      {.silence_timeout = kBulkSilenceTimeoutFactor * options.silence_timeout}),
-      selector_(options.addresses, options.preferred_address) {}
+      selector_(options.addresses, options.preferred_address) {
+  endpoint_.set_waits_for_accepted_connections(true);
+  for (rpc::Endpoint* endpoint : {&endpoint_, &bulk_endpoint_}) {
+    endpoint->register_message_handler<AvoidNodeNotice>(
+        PeerRole::kNode,
+        [this](const AvoidNodeNotice& notice, rpc::CallContext) { avoid_node(notice); });
+  }
+}
 
 void NodePool::set_directory(const NodeDirectory& directory) {
   if (options_.discovers_nodes && !directory.addresses.empty()) {
@@ -92,7 +99,13 @@ void NodePool::double_timeouts() {
                                          kMaximumTimeoutFactor * options_.silence_timeout));
 }
 
-void NodePool::reduce_timeouts(Duration sufficient_timeout) {
+void NodePool::adapt_timeouts(Duration sufficient_timeout) {
+  // A slow first reply shows an overload before any timeout has opened another connection.
+  if (!std::exchange(has_received_reply_, true)) {
+    endpoint_.set_waits_for_accepted_connections(false);
+    endpoint_.set_silence_timeout(std::clamp(sufficient_timeout, options_.silence_timeout,
+                                             kMaximumTimeoutFactor * options_.silence_timeout));
+  }
   const Duration timeout = endpoint_.get_silence_timeout();
   const Duration excess = timeout - std::max(sufficient_timeout, options_.silence_timeout);
   if (excess > Duration()) endpoint_.set_silence_timeout(timeout - excess / kTimeoutDecayDivisor);
@@ -111,6 +124,20 @@ void NodePool::suspect_node(size_t node_index, const Route& route) {
   if (!requires_probe)
     suspicion_budget_time_ = std::max(suspicion_budget_time_, now) + kSuspicionInterval;
   scope_.spawn_task(restore_node_later(node_index, route, requires_probe));
+}
+
+void NodePool::avoid_node(const AvoidNodeNotice& notice) {
+  const std::optional<size_t> node_index = selector_.find_node(notice.address);
+  if (!node_index || selector_.is_avoided(*node_index)) return;
+  record_coverage("client.avoided_node");
+  selector_.set_avoided(*node_index, true);
+  scope_.spawn_task(end_avoidance_later(*node_index, notice.duration));
+  gateway_watchers_.notify_all();
+}
+
+Task<> NodePool::end_avoidance_later(size_t node_index, Duration delay) {
+  co_await sleep_for(delay);
+  selector_.set_avoided(node_index, false);
 }
 
 Task<> NodePool::restore_node_later(size_t node_index, Route route, bool requires_probe) {

@@ -6,6 +6,7 @@
 #include "protocol/session_operations.h"
 #include "rpc/endpoint.h"
 #include "runtime/task_scope.h"
+#include "runtime/wait_list.h"
 #include "topology/revocation.h"
 
 namespace reelfs::client {
@@ -19,6 +20,7 @@ class NodePool {
   // Closes the connections to the servers among `revocations`, and sends nothing on new ones.
   void refuse_revoked_nodes(std::vector<Revocation> revocations);
   [[nodiscard]] const NodeSelector& get_selector() const { return selector_; }
+  [[nodiscard]] const CapabilityTable& get_capabilities() const { return capabilities_; }
 
   // Called when the client starts to route directly. It then probes every suspected node.
   void use_all_lanes() { uses_all_lanes_ = true; }
@@ -33,19 +35,29 @@ class NodePool {
   // Avoids a node at which a request of `route` has failed.
   void suspect_node(size_t node_index, const Route& route);
   void restore_node(size_t node_index) { selector_.set_suspected(node_index, false); }
+  // Yields true once `channel`, or another that was ever passed here, has lost its connection, or
+  // an AvoidNodeNotice has arrived.
+  Waiter wait_for_close_or_notice(rpc::Channel& channel, Duration timeout) {
+    channel.set_close_handler([this] { gateway_watchers_.notify_all(); });
+    return gateway_watchers_.wait_for(timeout);
+  }
   NodeHealth& get_health(size_t node_index) { return selector_.get_health(node_index); }
   // Returns what late answers have added to ClientOptions::silence_timeout.
   [[nodiscard]] Duration get_timeout_extension() const {
     return endpoint_.get_silence_timeout() - options_.silence_timeout;
   }
   // Called for each reply, with the timeout that its latency suggests.
-  void reduce_timeouts(Duration sufficient_timeout);
+  void adapt_timeouts(Duration sufficient_timeout);
+  [[nodiscard]] bool has_received_reply() const { return has_received_reply_; }
 
  private:
   void double_timeouts();
+  void avoid_node(const AvoidNodeNotice& notice);
+  Task<> end_avoidance_later(size_t node_index, Duration delay);
   Task<> restore_node_later(size_t node_index, Route route, bool requires_probe);
 
   const ClientOptions& options_;
+  WaitList gateway_watchers_;
   CapabilityTable& capabilities_;
   rpc::Endpoint endpoint_;
   rpc::Endpoint bulk_endpoint_;
@@ -53,6 +65,7 @@ class NodePool {
   uint16_t metadata_lane_count_ = 1;
   uint16_t data_lane_count_ = 0;
   bool uses_all_lanes_ = false;
+  bool has_received_reply_ = false;
   // Advances by kSuspicionInterval with each unprobed suspicion.
   TimePoint suspicion_budget_time_;
   TaskScope scope_;

@@ -49,7 +49,6 @@ size_t NodeSelector::select_best_node(Route& route) const {
 }
 
 size_t NodeSelector::select_bulk_node(Route& route, size_t rank) const {
-  const auto is_usable = [this](size_t index) { return is_member(index) && !is_suspected(index); };
   std::vector<size_t> choices = {select_first_node(route)};
   if (nodes_[choices.front()].is_preferred) return choices.front();
   if (route.holder_index && is_usable(*route.holder_index)) return *route.holder_index;
@@ -64,7 +63,8 @@ size_t NodeSelector::select_bulk_node(Route& route, size_t rank) const {
 std::optional<size_t> NodeSelector::select_node(const Route& route,
                                                 std::span<const size_t> excluded_indexes) const {
   const auto get_rank = [&](size_t index) {
-    return std::pair(!nodes_[index].is_suspected, rank_node(route, nodes_[index]));
+    return std::tuple(!is_suspected(index), is_member(index) && !is_avoided(index),
+                      rank_node(route, nodes_[index]));
   };
   std::optional<size_t> best_index;
   for (size_t index = 0; index < nodes_.size(); ++index) {
@@ -85,6 +85,10 @@ std::tuple<bool, bool, uint64_t> NodeSelector::rank_node(const Route& route, con
 
 void NodeSelector::set_suspected(size_t index, bool is_suspected) {
   if (std::exchange(nodes_[index].is_suspected, is_suspected) != is_suspected) ++version_;
+}
+
+void NodeSelector::set_avoided(size_t index, bool is_avoided) {
+  if (std::exchange(nodes_[index].is_avoided, is_avoided) != is_avoided) ++version_;
 }
 
 std::optional<size_t> NodeSelector::find_node(const std::string& address) const {

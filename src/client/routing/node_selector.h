@@ -59,11 +59,17 @@ class NodeSelector {
   [[nodiscard]] bool is_home_node(const Route& route, size_t index) const;
 
   void set_suspected(size_t index, bool is_suspected);
+  // An avoided node ranks below the other members, and above the suspected nodes.
+  void set_avoided(size_t index, bool is_avoided);
   NodeHealth& get_health(size_t index) { return nodes_[index].health; }
 
   [[nodiscard]] const std::string& get_address(size_t index) const { return nodes_[index].address; }
   [[nodiscard]] std::optional<size_t> find_node(const std::string& address) const;
   [[nodiscard]] bool is_suspected(size_t index) const { return nodes_[index].is_suspected; }
+  [[nodiscard]] bool is_avoided(size_t index) const { return nodes_[index].is_avoided; }
+  [[nodiscard]] bool is_usable(size_t index) const {
+    return is_member(index) && !is_suspected(index) && !is_avoided(index);
+  }
   [[nodiscard]] bool is_member(size_t index) const { return nodes_[index].is_member; }
 
  private:
@@ -73,6 +79,7 @@ class NodeSelector {
     bool is_member = true;
     bool is_preferred = false;
     bool is_suspected = false;
+    bool is_avoided = false;
     NodeHealth health;
   };
 

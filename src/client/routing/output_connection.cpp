@@ -1,57 +1,115 @@
 #include "client/routing/output_connection.h"
 
+#include "protocol/inode_operations.h"
+#include "runtime/backoff.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::client {
 namespace {
 
-// A channel stays open for at least this long after its last use. The interval between two
-// handshakes is the same, which bounds the connections that a client leaves behind.
-constexpr Duration kOutputConnectionLifetime = 1min;
+// After the last write of a new file. It exceeds the render time of most frames.
+constexpr Duration kOutputConnectionLifetime = 30min;
+// Bounds the connections that a client with many output directories leaves behind.
+constexpr Duration kOutputConnectInterval = 1min;
+// A channel closes after one to two minutes without a request.
+constexpr Duration kOutputProbeInterval = 50s;
 constexpr Duration kOutputConnectTimeout = 1s;
+// After a failure. It doubles up to kOutputProbeInterval.
+constexpr Duration kFirstOutputRetryDelay = 1s;
+// The first request registers the lane's broker, the second gets the export's key, and the third
+// stores the directory.
+constexpr int kExportCacheFillRequestCount = 3;
+constexpr Duration kExportCacheFillInterval = 250ms;
+// A publish has up to three lookups, and rsync a few more per file.
+constexpr size_t kDirectLookupsPerCreate = 8;
 
 }  // namespace
 
 void OutputConnection::record_create(InodeId directory, InodeId file) {
-  if (get_home_shard(file) == get_home_shard(directory)) created_file_ = file;
+  if (get_home_shard(file) != get_home_shard(directory)) {
+    if (directory == directory_) remaining_lookup_count_ = 0;
+    return;
+  }
+  created_file_ = file;
+  directory_ = directory;
+  remaining_lookup_count_ = kDirectLookupsPerCreate;
 }
 
 void OutputConnection::record_write(InodeId file) {
+  if (file != created_file_ || nodes_.uses_all_lanes()) return;
   const ShardId shard = get_home_shard(file);
   const TimePoint now = get_loop().get_time();
-  if (file != created_file_ || now < next_connect_time_ || nodes_.uses_all_lanes() ||
-      try_use(shard))
-    return;
-  const std::optional<size_t> leader = locator_.find_leader(shard);
-  if (!leader || nodes_.get_selector().is_suspected(*leader)) return;
-  next_connect_time_ = now + kOutputConnectionLifetime;
-  tasks_.spawn_task(open_connection({shard, *leader}));
+  close_time_ = now + kOutputConnectionLifetime;
+  if (shard == shard_ || now < next_connect_time_ || !locator_.find_leader(shard)) return;
+  next_connect_time_ = now + kOutputConnectInterval;
+  shard_ = shard;
+  node_index_.reset();
+  tasks_.spawn_task(maintain_connection(shard, ++generation_));
 }
 
 bool OutputConnection::try_use(ShardId shard) {
-  if (!target_ || target_->shard != shard) return false;
-  const TimePoint now = get_loop().get_time();
-  if (now - std::exchange(use_time_, now) >= kOutputConnectionLifetime ||
-      locator_.find_leader(shard) != target_->node_index ||
-      nodes_.get_selector().is_suspected(target_->node_index) ||
-      get_channel(*target_).has_failed()) {
-    target_.reset();
+  if (!node_index_ || shard_ != shard) return false;
+  if (locator_.find_leader(shard) != node_index_ ||
+      !nodes_.get_selector().is_usable(*node_index_) ||
+      get_channel(shard, *node_index_).has_failed()) {
+    node_index_.reset();
+    connection_losses_.notify_all();
     return false;
   }
-  record_coverage("client.output_connection_used");
   return true;
 }
 
-rpc::Channel& OutputConnection::get_channel(Target target) {
-  return nodes_.get_channel(target.node_index, Route(), {.shard = target.shard});
+void OutputConnection::follow_leader() {
+  if (shard_) try_use(*shard_);
 }
 
-Task<> OutputConnection::open_connection(Target target) {
+bool OutputConnection::try_claim_lookup(InodeId directory) {
+  if (directory != directory_ || remaining_lookup_count_ == 0 ||
+      !try_use(get_home_shard(directory)))
+    return false;
+  --remaining_lookup_count_;
+  return true;
+}
+
+rpc::Channel& OutputConnection::get_channel(ShardId shard, size_t node_index) {
+  return nodes_.get_channel(node_index, Route(), {.shard = shard});
+}
+
+Task<> OutputConnection::fill_export_cache(ShardId shard, size_t node_index) {
+  // The gateway authorizes this request's directory, and it needs no permission.
+  ListExtendedAttributesRequest request{.inode = directory_};
+  // Only a client below an export has capabilities.
+  if (nodes_.get_capabilities().find_inode(directory_) == Capability()) co_return;
+  nodes_.get_capabilities().attach_capabilities(request);
+  for (int count = 0; count < kExportCacheFillRequestCount && node_index_ == node_index; ++count) {
+    static_cast<void>(co_await get_channel(shard, node_index).call(request, kOutputConnectTimeout));
+    co_await sleep_for(kExportCacheFillInterval);
+  }
+}
+
+Task<> OutputConnection::maintain_connection(ShardId shard, uint64_t generation) {
   record_coverage("client.output_connection_opened");
-  if (!co_await get_channel(target).call(GetClusterFeaturesRequest(), kOutputConnectTimeout))
-    co_return;
-  target_ = target;
-  use_time_ = get_loop().get_time();
+  Backoff backoff(kFirstOutputRetryDelay, kOutputProbeInterval);
+  while (get_loop().get_time() < close_time_ && !nodes_.uses_all_lanes()) {
+    std::optional<size_t> leader = locator_.find_leader(shard);
+    if (leader && !nodes_.get_selector().is_usable(*leader)) leader.reset();
+    if (leader) {
+      rpc::Channel& channel = get_channel(shard, *leader);
+      if (!co_await channel.call(GetClusterFeaturesRequest(), kOutputConnectTimeout))
+        leader.reset();
+    }
+    if (generation != generation_) co_return;
+    if (std::exchange(node_index_, leader) != leader && leader)
+      tasks_.spawn_task(fill_export_cache(shard, *leader));
+    if (leader && !co_await connection_losses_.wait_for(kOutputProbeInterval)) {
+      backoff.reset_delay();
+    } else {
+      co_await sleep_for(backoff.take_jittered_delay());
+    }
+    if (generation != generation_) co_return;
+  }
+  shard_.reset();
+  node_index_.reset();
 }
 
 }  // namespace reelfs::client

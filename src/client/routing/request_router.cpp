@@ -15,6 +15,7 @@ void RequestRouter::set_directory(const NodeDirectory& directory) {
   metadata_lane_count_ = std::max<uint16_t>(directory.metadata_lane_count, 1);
   cluster_lane_count_ = directory.addresses.size() * metadata_lane_count_;
   locator_.set_directory(directory, nodes_.get_selector());
+  output_connection_.follow_leader();
 }
 
 Waiter RequestRouter::wait_until_directory_is_due(Duration timeout) {
@@ -57,7 +58,8 @@ std::optional<ShardId> RequestRouter::locate_read(ShardId shard, uint32_t read_h
 
 // A new file is on the shard of its entry, so it reveals a split at no cost.
 void RequestRouter::check_prediction(const CreateRequest& request, const CreateResponse& response) {
-  output_connection_.record_create(request.entry.directory, response.attributes.inode);
+  if (response.attributes.type != FileType::kDirectory)
+    output_connection_.record_create(request.entry.directory, response.attributes.inode);
   if (request.id.prior_owner && response.was_created &&
       response.attributes.type == FileType::kRegular &&
       get_home_shard(response.attributes.inode) != request.id.prior_owner &&
@@ -93,7 +95,7 @@ size_t RequestRouter::select_first_node(Route& route, std::optional<ShardId> sha
   }
   const NodeSelector& selector = nodes_.get_selector();
   const std::optional<size_t> leader = shard ? locator_.find_leader(*shard) : std::nullopt;
-  return leader && !selector.is_suspected(*leader) ? *leader : selector.select_first_node(route);
+  return leader && selector.is_usable(*leader) ? *leader : selector.select_first_node(route);
 }
 
 }  // namespace reelfs::client

@@ -44,6 +44,10 @@ class RequestRouter {
   // Corrects the routing if `response` shows that `request` did not belong to its prior_owner.
   void check_prediction(const CreateRequest& request, const CreateResponse& response);
   void record_write(InodeId file) { output_connection_.record_write(file); }
+  // See OutputConnection::try_claim_lookup.
+  bool try_claim_output_lookup(InodeId directory) {
+    return output_connection_.try_claim_lookup(directory);
+  }
   size_t select_first_node(Route& route, std::optional<ShardId> shard);
   // True once the client routes directly.
   [[nodiscard]] bool is_busy() const { return nodes_.uses_all_lanes(); }
@@ -82,8 +86,19 @@ std::optional<ShardId> RequestRouter::locate_request(const Request& request) {
   if (!is_busy()) {
     std::optional<ShardId> shard;
     if constexpr (Mutation<Request>) shard = request.id.prior_owner;
-    if constexpr (std::is_same_v<Request, WriteRequest>) shard = get_home_shard(request.inode);
-    return shard && output_connection_.try_use(*shard) ? shard : std::nullopt;
+    if constexpr (Mutation<Request> && requires { request.inode; }) {
+      if (!shard) shard = get_home_shard(request.inode);
+    }
+    // Other reads stay with the gateway, which merges those of its clients.
+    if constexpr (std::is_same_v<Request, LookupRequest>) {
+      if (output_connection_.is_output(request.entry.directory))
+        shard = get_home_shard(request.entry.directory);
+    } else if constexpr (!Mutation<Request> && requires { request.inode; }) {
+      if (output_connection_.is_output(request.inode)) shard = get_home_shard(request.inode);
+    }
+    if (!shard || !output_connection_.try_use(*shard)) return std::nullopt;
+    record_coverage("client.output_connection_used");
+    return shard;
   }
   // On the direct connection it would wait behind the requests that it is meant to redirect.
   if (std::is_same_v<Request, GetDirectoryLayoutRequest>) return std::nullopt;

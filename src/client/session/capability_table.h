@@ -45,6 +45,8 @@ class CapabilityTable {
   [[nodiscard]] Capability find_session(std::optional<SessionId> session) const;
   [[nodiscard]] Capability find_inode(InodeId inode) const;
 
+  void transfer_state(auto& archive);
+
  private:
   struct InodeEntry {
     Capability capability;

@@ -43,6 +43,8 @@ class DirectoryReader {
   // so that readers which share a memory limit do not free and read full batches for each call.
   void release_entries(DirectoryCookie last_used_cookie);
 
+  void transfer_state(auto& archive);
+
  private:
   struct ReleasedLink {
     DirectoryCookie cookie;

@@ -65,6 +65,8 @@ class ReportTracker {
   // have been reclaimed: no round that began after its unlink has been reported.
   [[nodiscard]] bool is_still_protected(RoundCount count) const { return reported_count_ <= count; }
 
+  void transfer_state(auto& archive);
+
  private:
   ReceivedRound latest_;
   RoundCount reported_count_;

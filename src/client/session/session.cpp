@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kMinimumKeepAliveInterval = 10ms;
 // A keep-alive whose attempts are stuck would use up the 60 s for which a client may be away.
 constexpr Duration kKeepAliveTimeout = 4s;
+// Under overload the hedge delay exceeds kKeepAliveTimeout, so every keep-alive would go to the
+// same node. After this many timeouts in a row, the next one goes to another.
+constexpr int kKeepAliveTimeoutsPerNode = 3;
 constexpr Duration kRootSquashingLifetime = 1s;
 
 Status discard_response(Result<rpc::Empty> reply) {
@@ -37,9 +40,31 @@ Task<Result<std::unique_ptr<Session>>> Session::create_session(
   std::unique_ptr<Session> session(new Session(client, route, response.session));
   session->lost_writes_ = std::move(lost_writes);
   session->squashes_root_ = response.squashes_root;
-  session->scope_.spawn_task(
-      session->send_keep_alives(std::max(response.keep_alive_interval, kMinimumKeepAliveInterval)));
+  session->keep_alive_interval_ = std::max(response.keep_alive_interval, kMinimumKeepAliveInterval);
+  session->start_keep_alives();
   co_return session;
+}
+
+Task<Result<std::unique_ptr<Session>>> Session::adopt_session(
+    Client& client, SessionId id, Capability capability, Duration timeout,
+    std::shared_ptr<LostWrites> lost_writes) {
+  CO_RETURN_IF_ERROR(co_await client.discover_nodes(timeout));
+  std::unique_ptr<Session> session(new Session(client, client.create_route(), id));
+  session->lost_writes_ = std::move(lost_writes);
+  client.get_capabilities().record_capabilities(
+      CreateSessionResponse{.session = id, .capability = capability});
+  CO_RETURN_IF_ERROR(co_await client.call(session->route_, AdoptSessionRequest{id}, timeout));
+  co_return session;
+}
+
+bool Session::try_finish_changes() {
+  cancelled_mutations_.start_fences();
+  bool is_finished = cancelled_mutations_.is_empty();
+  for (const auto& [id, inode] : open_inodes_) {
+    inode->get_write_buffer().start_flush();
+    is_finished &= inode->get_write_buffer().is_empty() && inode->get_locks().is_idle();
+  }
+  return is_finished && slots_.is_idle();
 }
 
 Task<std::vector<std::shared_ptr<OpenInode>>> Session::flush_writes_since(TimePoint time) {
@@ -78,12 +103,13 @@ Task<Result<Attributes>> Session::lookup_entry(Credentials credentials, EntryNam
       co_await cache_.lookup_entry({std::move(credentials), std::move(entry)}, detail));
 }
 
-std::optional<Result<Attributes>> Session::find_entry_without_groups(Credentials credentials,
-                                                                     EntryName entry,
-                                                                     LookupDetail detail) {
+std::optional<Result<Attributes>> Session::find_entry_without_groups(
+    Credentials credentials, EntryName entry, LookupDetail detail,
+    SearchVerifier is_search_verified) {
   if (has_ended_) return std::nullopt;
   if (squashes_root_) squash_root(credentials);
-  auto reply = cache_.find_entry_without_groups({std::move(credentials), std::move(entry)}, detail);
+  auto reply = cache_.find_entry_without_groups({std::move(credentials), std::move(entry)}, detail,
+                                                is_search_verified);
   if (!reply) return std::nullopt;
   return merge_local_state(std::move(*reply));
 }
@@ -118,6 +144,12 @@ Task<Result<Permissions>> Session::get_directory_permissions(InodeId directory) 
 }
 
 Task<Result<Attributes>> Session::set_attributes(SetAttributesRequest request) {
+  if (const std::shared_ptr<OpenInode> written = find_open_inode(request.inode)) {
+    if (co_await written->try_flush_with_times(request)) {
+      record_coverage("client.times_set_by_write");
+      co_return written->get_merged_attributes();
+    }
+  }
   co_await flush_inode(request.inode);
   const bool removes_content = request.size == 0;
   const std::shared_ptr<OpenInode> held = find_open_inode(request.inode);
@@ -127,6 +159,19 @@ Task<Result<Attributes>> Session::set_attributes(SetAttributesRequest request) {
   if (attributes && change) change->record_reply(*attributes);
   if (attributes && removes_content) lost_writes_->forget_loss(attributes->inode);
   co_return merge_local_state(std::move(attributes));
+}
+
+Task<Result<std::vector<std::string>>> Session::list_extended_attributes(Credentials credentials,
+                                                                         InodeId inode) {
+  const std::shared_ptr<OpenInode> held = find_open_inode(inode);
+  if (held && held->lacks_extended_attributes(held->get_committed_attributes())) {
+    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_attributes(inode));
+    if (held->lacks_extended_attributes(attributes)) {
+      record_coverage("client.attribute_list_from_open");
+      co_return std::vector<std::string>();
+    }
+  }
+  co_return co_await call(ListExtendedAttributesRequest{std::move(credentials), inode});
 }
 
 Task<Result<Attributes>> Session::create_directory(Credentials credentials, EntryName entry,
@@ -156,6 +201,7 @@ Task<Status> Session::remove_entry(Credentials credentials, EntryName entry, Rem
 
 Task<Status> Session::rename_entry(Credentials credentials, EntryName source, EntryName destination,
                                    RenameMode mode) {
+  cache_.get_path_refresher().record_rename(source.directory);
   co_return discard_response(co_await call(RenameRequest{.credentials = std::move(credentials),
                                                          .entry = std::move(destination),
                                                          .source = std::move(source),
@@ -181,6 +227,7 @@ Task<Result<std::unique_ptr<OpenFile>>> Session::open_file(Credentials credentia
   // The content may predate a write or a lock that completed while the request was in flight.
   if (options.truncates || held->get_generation() != generation) response.content.reset();
   held->observe_attributes(response.attributes);
+  if (response.lacks_extended_attributes) held->set_attribute_free_counter(response.attributes);
   if (options.truncates) {
     CO_RETURN_IF_ERROR(co_await set_attributes(
         {.credentials = credentials, .inode = inode, .token = response.token, .size = 0}));
@@ -214,7 +261,8 @@ Task<Result<std::unique_ptr<OpenFile>>> Session::create_file(Credentials credent
                                                     .mode = options.mode,
                                                     .is_exclusive = options.is_exclusive,
                                                     .open_access_mask = options.open.access_mask,
-                                                    .is_anonymous = options.is_anonymous}));
+                                                    .is_anonymous = options.is_anonymous,
+                                                    .umasked_bits = options.umasked_bits}));
     const Attributes& attributes = response.attributes;
     cache_.get_path_refresher().record_create(entry.directory, credentials);
     if (response.was_created && response.token) {
@@ -239,11 +287,6 @@ Task<> Session::flush_inode(InodeId inode) {
   if (const std::shared_ptr<OpenInode> held = find_open_inode(inode)) {
     co_await held->get_write_buffer().flush_segments();
   }
-}
-
-std::vector<FileLock> Session::list_exclusive_locks(InodeId inode) const {
-  const std::shared_ptr<OpenInode> held = find_open_inode(inode);
-  return held ? held->get_locks().list_exclusive_locks() : std::vector<FileLock>();
 }
 
 Task<Status> Session::release_owner_locks(InodeId inode, LockOwnerId owner) {
@@ -280,9 +323,16 @@ void Session::mark_ended() {
 Task<> Session::send_keep_alives(Duration interval) {
   // A random phase spreads the keep-alives of sessions that were created together.
   co_await sleep_for(Duration(get_loop().generate_random() % interval.count()));
+  int timeout_count = 0;
   while (!has_ended_) {
     cancelled_mutations_.start_fences();
     const Status status = co_await renew_session(kKeepAliveTimeout);
+    timeout_count = has_error(status, ErrorCode::kTimeout) ? timeout_count + 1 : 0;
+    if (timeout_count == kKeepAliveTimeoutsPerNode) {
+      timeout_count = 0;
+      NodePool& nodes = client_.get_nodes();
+      nodes.suspect_node(nodes.get_selector().select_first_node(route_), route_);
+    }
     if (status || !is_transient(status.error().code)) co_await sleep_for(interval);
   }
 }

@@ -37,6 +37,18 @@ class Session {
       Client& client, std::optional<Duration> timeout = std::nullopt,
       std::shared_ptr<LostWrites> lost_writes = std::make_shared<LostWrites>());
 
+  // Continues the session `id` of another process; see AdoptSessionRequest.
+  // Its state must be loaded before start_keep_alives and before any call.
+  static Task<Result<std::unique_ptr<Session>>> adopt_session(
+      Client& client, SessionId id, Capability capability, Duration timeout,
+      std::shared_ptr<LostWrites> lost_writes);
+  void start_keep_alives() { scope_.spawn_task(send_keep_alives(keep_alive_interval_)); }
+  // Returns true if no write is buffered, and no mutation or release is running or due. Otherwise
+  // it starts those that are waiting.
+  bool try_finish_changes();
+  // Ends the use of a session that another process has adopted.
+  void abandon_session() { mark_ended(); }
+
   ~Session() { client_.get_capabilities().forget_session(id_); }
 
   // Flushes buffered writes, then ends the session, which releases its locks. `timeout` limits the
@@ -52,9 +64,9 @@ class Session {
   Task<Result<Attributes>> lookup_entry(Credentials credentials, EntryName entry,
                                         LookupDetail detail = LookupDetail::kCurrentAttributes);
   // See MetadataCache::find_entry_without_groups.
-  std::optional<Result<Attributes>> find_entry_without_groups(
-      Credentials credentials, EntryName entry,
-      LookupDetail detail = LookupDetail::kDirectoryIdentity);
+  std::optional<Result<Attributes>> find_entry_without_groups(Credentials credentials,
+                                                              EntryName entry, LookupDetail detail,
+                                                              SearchVerifier is_search_verified);
   Task<Status> check_access(Credentials credentials, InodeId inode, uint8_t access_mask);
   // Returns one page of a listing; see DirectoryReader.
   Task<Result<ReadDirectoryResponse>> read_directory(ReadDirectoryRequest request);
@@ -69,6 +81,9 @@ class Session {
   Task<Result<Permissions>> get_directory_permissions(InodeId directory);
   // Flushes the inode's buffered writes first.
   Task<Result<Attributes>> set_attributes(SetAttributesRequest request);
+  // For an open file that had none and is unchanged, this needs only its cached attributes.
+  Task<Result<std::vector<std::string>>> list_extended_attributes(Credentials credentials,
+                                                                  InodeId inode);
   Task<Result<Attributes>> create_directory(Credentials credentials, EntryName entry,
                                             uint16_t mode = 0755);
   // Creates an entry of any type without opening it.
@@ -100,7 +115,6 @@ class Session {
   // OpenOptions::round_count_before_lookup.
   std::shared_ptr<OpenInode> hold_found_inode(InodeId inode,
                                               std::optional<RoundCount> round_count_before_lookup);
-  [[nodiscard]] std::vector<FileLock> list_exclusive_locks(InodeId inode) const;
   // Releases the byte-range locks of `owner` on `inode`, as closing any descriptor does in POSIX.
   // Sends nothing if it has none.
   Task<Status> release_owner_locks(InodeId inode, LockOwnerId owner);
@@ -139,6 +153,10 @@ class Session {
   [[nodiscard]] LostWrites& get_lost_writes() const { return *lost_writes_; }
   [[nodiscard]] Client& get_client() const { return client_; }
 
+  void transfer_state(auto& archive);
+  // The loaded inodes are held only while the result exists.
+  [[nodiscard]] std::vector<std::shared_ptr<OpenInode>> transfer_inodes(auto& archive);
+
  private:
   friend class OpenInode;
 
@@ -159,6 +177,7 @@ class Session {
   WaitList end_waiters_;
   std::shared_ptr<LostWrites> lost_writes_;
   LockReleaseHandler on_lock_release_;
+  Duration keep_alive_interval_{};
   TimePoint renewal_time_;
   // The cache checks permissions, so it needs the ids that the server would use.
   bool squashes_root_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "protocol/sequence_generation.h"
@@ -33,6 +34,9 @@ class SlotTable {
   };
 
   Task<Semaphore::Permit> wait_for_slot() { return free_slots_.acquire(); }
+  [[nodiscard]] bool is_idle() const { return std::ranges::none_of(slots_, &Slot::is_used); }
+
+  void transfer_state(auto& archive);
 
  private:
   struct Slot {

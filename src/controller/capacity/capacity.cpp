@@ -212,15 +212,22 @@ uint64_t find_bytes_of_degraded_group(const ClusterMap& map, const TargetTable& 
   return largest_bytes;
 }
 
-// Returns the limit at which the reserve of a full node lasts until its voters are moved or
-// dropped. It restricts only a small disk.
+// Returns the limit at which the space of a full node lasts until its voters are moved or dropped.
+// It refuses no change. The node's own rates apply below its margin, where dropping begins. They
+// end when it is out of space, so that a disk that another program has filled stalls nothing.
 WriteLimit compute_evacuation_limit(const NodeStatus& status) {
   constexpr uint64_t kDiskFillSeconds = 128;
-  constexpr uint64_t kMinimumBytesPerSecond = uint64_t{512} << 10;
+  constexpr uint64_t kMinimumBytesPerSecond = uint64_t{256} << 10;
   const uint64_t rate =
       std::max(status.disk_usage.total_bytes / kDiskFillSeconds, kMinimumBytesPerSecond) /
       status.replicas.size();
-  return {.shard_bytes_per_second = rate, .active_shard_bytes_per_second = rate};
+  WriteLimit limit{.shard_bytes_per_second = rate, .active_shard_bytes_per_second = rate};
+  if (status.write_limit.is_below_margin && !status.is_out_of_space) {
+    limit.restrict_to(
+        {.shard_bytes_per_second = status.write_limit.shard_bytes_per_second,
+         .active_shard_bytes_per_second = status.write_limit.active_shard_bytes_per_second});
+  }
+  return limit;
 }
 
 uint64_t compute_uniform_capacity(ClusterMap map) {
@@ -275,6 +282,14 @@ ClusterCapacity compute_capacity(const ClusterMap& map, const TargetTable& targe
   }
   std::ranges::sort(capacity.limiting_domains);
   return capacity;
+}
+
+ClusterCapacity compute_metadata_capacity(const ClusterMap& map, const TargetTable& targets) {
+  const auto count_bytes = [&](uint64_t TargetStatus::* byte_count) {
+    return DomainSpace(map, targets, StorageClass::kFlashReplicated, byte_count)
+        .find_storable_bytes();
+  };
+  return {count_bytes(&TargetStatus::total_bytes), count_bytes(&TargetStatus::writable_bytes)};
 }
 
 WriteLimit compute_write_limit(const ClusterMap& map, const TargetTable& targets,

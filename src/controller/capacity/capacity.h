@@ -30,6 +30,9 @@ inline constexpr uint64_t kNearlyFullDivisor = 20;
 [[nodiscard]] ClusterCapacity compute_capacity(const ClusterMap& map,
                                                std::span<const NodeStatus* const> statuses);
 [[nodiscard]] ClusterCapacity compute_capacity(const ClusterMap& map, const TargetTable& targets);
+// The same for the copies on metadata disks, without limiting_domains.
+[[nodiscard]] ClusterCapacity compute_metadata_capacity(const ClusterMap& map,
+                                                        const TargetTable& targets);
 
 // Returns the strictest limit in `statuses`, which has nullptr for a silent node. A full node sets
 // only a fixed rate while `targets` has the space to take over its replicas.

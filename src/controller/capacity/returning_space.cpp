@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "chunk/peers.h"
+#include "controller/placement/placement.h"
 
 namespace reelfs::controller {
 namespace {

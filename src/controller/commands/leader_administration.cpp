@@ -99,6 +99,32 @@ Task<Result<MapVersion>> Leader::handle_request(ChangeExportsRequest request) {
   }));
 }
 
+Task<Result<MapVersion>> Leader::handle_request(ChangeQuotasRequest request) {
+  co_return co_await confirm_map_change(
+      run_command(request.command, [&](ClusterMap& map) { return change_quotas(map, request); }));
+}
+
+Task<Result<MapVersion>> Leader::handle_request(RecountUsageRequest request) {
+  co_return co_await confirm_map_change(change_map([&request](ClusterMap& map) {
+    if (map.usage_generation != 0 && map.usage_generation == request.generation)
+      ++map.usage_generation;
+    return Status();
+  }));
+}
+
+Task<Result<MapVersion>> Leader::handle_request(SetTrashRetentionRequest request) {
+  const auto set_retention = [&request](ClusterMap& map) -> Status {
+    if (map.feature_version < kFeatureVersion4)
+      return make_error(ErrorCode::kNotSupported,
+                        "the trash needs feature version 4; finish the upgrade");
+    if (request.retention < Duration())
+      return make_error(ErrorCode::kInvalidArgument, "the retention must not be negative");
+    map.trash_retention = request.retention;
+    return {};
+  };
+  co_return co_await confirm_map_change(run_command(request.command, set_retention));
+}
+
 Task<Result<MapVersion>> Leader::handle_request(CreateSnapshotRequest request) {
   return confirm_map_change(snapshots_.create_snapshot(std::move(request)));
 }
@@ -143,6 +169,8 @@ Task<Result<MapVersion>> Leader::handle_request(FinishRecoveryRequest request) {
     if (map.recovery_nonce != request.recovery_nonce)
       return make_error(ErrorCode::kInvalidArgument,
                         "another forced recovery began during the repair");
+    // A recovered shard has lost contributions, and has forgotten some that it has made.
+    if (map.awaits_link_repair && map.usage_generation != 0) ++map.usage_generation;
     map.awaits_link_repair = false;
     return {};
   }));

@@ -7,8 +7,10 @@
 #include "base/time.h"
 #include "chunk/chunk_usage.h"
 #include "chunk/scrub_status.h"
+#include "controller/health/node_health.h"
 #include "raft/status.h"
 #include "topology/cluster_map.h"
+#include "topology/trash_pressure.h"
 #include "topology/write_limit.h"
 
 namespace reelfs::controller {
@@ -19,6 +21,8 @@ struct ReplicaStatus {
   bool is_serving = false;
   // An estimate.
   uint64_t byte_count = 0;
+  // Of a leader. From feature version 4.
+  TrashSize trash;
 };
 
 struct ChunkGroupSize {
@@ -90,6 +94,8 @@ struct NodeStatus {
   uint64_t file_system_id = 0;
   // What its own disk needs. From feature version 4.
   WriteLimit write_limit;
+  // From feature version 4.
+  NodeHealth health;
 
   // The sums over the metadata disk and the data disks.
   [[nodiscard]] chunk::ChunkUsage sum_disk_usage() const;

@@ -48,9 +48,14 @@ std::optional<NodeId> Balancer::choose_node_with_more_space(const ReplicaSet& se
 bool Balancer::should_drop_voter(const ReplicaSet& set, NodeId node) const {
   const auto working_count = std::ranges::count_if(
       *set.members, [&](NodeId member) { return placement_.is_candidate(member); });
-  if (!observation_.nodes[node.value].status->is_out_of_space) return false;
+  const NodeStatus& status = *observation_.nodes[node.value].status;
+  // A node that does not vote yet adds no fault tolerance, so it leaves at once.
+  if (!status.is_out_of_space && !status.write_limit.is_below_margin &&
+      std::ranges::count(set.pending_members, node) == 0) {
+    return false;
+  }
   // Such a voter acknowledges nothing, and its old rows occupy the space that its snapshot needs.
-  if (std::ranges::count(set.outdated_members, node) > 0)
+  if (status.is_out_of_space && std::ranges::count(set.outdated_members, node) > 0)
     return 2 * working_count > map_.replica_count;
   return !space_.is_cluster_full() && working_count >= map_.replica_count;
 }

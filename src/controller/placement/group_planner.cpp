@@ -302,8 +302,12 @@ void GroupPlanner::move_member_off_full_disk(ChunkGroupInfo& group) {
     const size_t index = source.second;
     // Lack of space never puts more members into one failure domain.
     const auto conflicts = placement.count_conflicts(group, index, group.get_member_target(index));
-    // The destination keeps more space than the source had, so the moves end, and stays writable.
-    const int64_t margin_bytes = std::max<int64_t>(source.first, kMinimumWritableBytes);
+    // The destination stays writable, and keeps about twice the space that the source had. So the
+    // moves end, although compactions and other programs vary the space of every disk.
+    const int64_t margin_bytes = std::max<int64_t>(
+        source.first +
+            std::min(source.first, get_nearly_full_limit(group.get_member_target(index))),
+        kMinimumWritableBytes);
     const auto is_allowed = [&](StorageTarget target) {
       return can_hold(target, group, margin_bytes) &&
              placement.count_conflicts(group, index, target) <= conflicts;

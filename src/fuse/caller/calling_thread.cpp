@@ -5,6 +5,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <linux/capability.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -62,6 +64,38 @@ std::optional<Duration> read_runnable_cpu_time(pid_t thread_id) {
 
 uint64_t read_status_mask(pid_t thread_id, std::string_view line_prefix) {
   return std::strtoull(read_status_field(thread_id, line_prefix).c_str(), nullptr, 16);
+}
+
+// Returns nothing if the thread cannot be inspected.
+std::optional<bool> has_any_capability(pid_t thread_id, uint32_t mask) {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = thread_id};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets = {};
+  if (thread_id <= 0 || syscall(SYS_capget, &header, sets.data()) != 0) return std::nullopt;
+  return (sets[0].effective & mask) != 0;
+}
+
+std::optional<bool> read_search_capability(pid_t thread_id) {
+  return has_any_capability(thread_id,
+                            CAP_TO_MASK(CAP_DAC_OVERRIDE) | CAP_TO_MASK(CAP_DAC_READ_SEARCH));
+}
+
+bool is_in_32_bit_call(pid_t thread_id, const std::string& description) {
+  if (!may_be_32_bit_call(description)) return false;
+  // On i386, the number of unlink is that of swapon, which checks this capability before its path.
+  if (std::strtoll(description.c_str(), nullptr, 10) == SYS_unlink &&
+      has_any_capability(thread_id, CAP_TO_MASK(CAP_SYS_ADMIN)) == false)
+    return false;
+  return KernelStack(read_kernel_stack(thread_id)).is_32_bit_call();
+}
+
+// ThreadFileReader is no alternative: a descriptor shows the namespace at the time of its open.
+bool is_id_unmapped(pid_t thread_id, std::string_view map_name, uint64_t id) {
+  std::ifstream map = open_thread_file(thread_id, map_name);
+  for (uint64_t inner_id = 0, first_id = 0, id_count = 0;
+       map >> inner_id >> first_id >> id_count;) {
+    if (id >= first_id && id < first_id + id_count) return false;
+  }
+  return map.is_open() && !map.bad();
 }
 
 constexpr uint64_t make_signal_set(std::initializer_list<int> signal_numbers) {
@@ -129,6 +163,23 @@ bool is_thread_visible(pid_t thread_id) {
   return thread_id > 0 && kIsProcUsable;
 }
 
+bool can_inspect_all_threads() {
+  // PROC_PID_INIT_INO of the kernel.
+  constexpr ino_t kInitialPidNamespace = 0xEFFFFFFC;
+  constexpr uint64_t kCapabilities = CAP_TO_MASK(CAP_SYS_PTRACE) | CAP_TO_MASK(CAP_DAC_OVERRIDE);
+  struct stat pid_namespace = {};
+  // A kernel without PID namespaces lacks that file.
+  if (stat("/proc/self/ns/pid", &pid_namespace) == 0 &&
+      pid_namespace.st_ino != kInitialPidNamespace)
+    return false;
+  const pid_t thread_id = gettid();
+  const auto is_readable = [&](std::string_view name) {
+    return open_thread_file(thread_id, name).peek() != std::ifstream::traits_type::eof();
+  };
+  return (read_status_mask(thread_id, "CapEff:") & kCapabilities) == kCapabilities &&
+         is_readable("syscall") && is_readable("stack");
+}
+
 bool is_thread_hidden(pid_t thread_id) {
   const std::string path = format_thread_path(thread_id, "status");
   return access(path.c_str(), R_OK) != 0 && (errno == ENOENT || errno == EACCES || errno == EPERM);
@@ -143,9 +194,12 @@ bool is_waiting_for_page(pid_t thread_id) {
       [&](const char* prefix) { return function.starts_with(prefix); });
 }
 
-bool has_search_capability(pid_t thread_id) {
-  return (read_status_mask(thread_id, "CapEff:") &
-          (CAP_TO_MASK(CAP_DAC_OVERRIDE) | CAP_TO_MASK(CAP_DAC_READ_SEARCH))) != 0;
+bool has_search_capability(pid_t thread_id) { return read_search_capability(thread_id) == true; }
+
+bool lacks_search_capability(pid_t thread_id) { return read_search_capability(thread_id) == false; }
+
+bool is_owner_unmapped(pid_t thread_id, uid_t user, gid_t group) {
+  return is_id_unmapped(thread_id, "uid_map", user) || is_id_unmapped(thread_id, "gid_map", group);
 }
 
 Task<std::string> read_system_call(pid_t thread_id) {
@@ -153,9 +207,7 @@ Task<std::string> read_system_call(pid_t thread_id) {
   for (int inspection_count = 0; inspection_count < kMaximumInspectionCount; ++inspection_count) {
     const std::string_view text = system_call_files.read_file(thread_id);
     std::string description(text.substr(0, text.find('\n')));
-    if (may_be_32_bit_call(description) &&
-        KernelStack(read_kernel_stack(thread_id)).is_32_bit_call())
-      co_return "int80 " + description;
+    if (is_in_32_bit_call(thread_id, description)) co_return "int80 " + description;
     if (description != "running") co_return description;
     co_await sleep_for(inspection_count * kInspectionDelayIncrement);
   }

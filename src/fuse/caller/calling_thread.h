@@ -18,12 +18,19 @@ namespace reelfs::fuse {
 // False for a thread outside the daemon's PID namespace, whose id is 0, and for every thread if
 // /proc belongs to another namespace.
 [[nodiscard]] bool is_thread_visible(pid_t thread_id);
+// True if every thread of the machine is visible, and its system call and stack are readable.
+[[nodiscard]] bool can_inspect_all_threads();
 // True if /proc denies the daemon access to a visible thread, as with the option hidepid.
 [[nodiscard]] bool is_thread_hidden(pid_t thread_id);
 // True if the thread is known to wait for a page of the page cache.
 [[nodiscard]] bool is_waiting_for_page(pid_t thread_id);
 // True if the thread is known to have CAP_DAC_OVERRIDE or CAP_DAC_READ_SEARCH.
 [[nodiscard]] bool has_search_capability(pid_t thread_id);
+// True if the thread is known to have neither.
+[[nodiscard]] bool lacks_search_capability(pid_t thread_id);
+// True if the thread's user namespace is known not to map `user` or `group`. Its capabilities then
+// do not apply to an inode with that owner. The daemon must be in the initial user namespace.
+[[nodiscard]] bool is_owner_unmapped(pid_t thread_id, uid_t user, gid_t group);
 
 // Returns the text of /proc/<thread_id>/syscall once the thread is blocked. Returns an empty string
 // if the thread cannot be inspected.

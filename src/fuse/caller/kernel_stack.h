@@ -16,8 +16,13 @@ class KernelStack {
   // `frames` is the result of read_kernel_stack.
   explicit KernelStack(std::string frames) : frames_(std::move(frames)) {}
 
+  [[nodiscard]] bool is_known() const { return absl::StrContains(frames_, " fuse_"); }
   [[nodiscard]] bool is_permission_check() const {
     return absl::StrContains(frames_, " fuse_permission+");
+  }
+  // fuse_permission can end in a tail call of the function that reads the ACL.
+  [[nodiscard]] bool is_acl_check() const {
+    return is_permission_check() || absl::StrContains(frames_, " generic_permission+");
   }
   // A thread in a path walk holds no lock, except that of a directory whose name it looks up.
   [[nodiscard]] bool is_path_walk() const { return absl::StrContains(frames_, " link_path_walk"); }
@@ -34,6 +39,7 @@ class KernelStack {
             absl::StrContains(frames_, " fuse_update_get_attr")) &&
            !is_path_walk();
   }
+  [[nodiscard]] bool is_in_rename() const { return absl::StrContains(frames_, "_renam"); }
   [[nodiscard]] bool is_in_overlay() const { return absl::StrContains(frames_, " ovl_"); }
   // True for the lookup of a name that has a dentry. No reply to it moves a dentry.
   [[nodiscard]] bool is_revalidation() const {
@@ -46,6 +52,12 @@ class KernelStack {
   // True for a lookup of a name without a dentry that is no step of a path walk.
   [[nodiscard]] bool is_lookup_outside_walk() const {
     return absl::StrContains(frames_, " fuse_lookup+") && !is_path_walk();
+  }
+  // True if a walk waits for a directory's lock or for another lookup, outside of any FUSE code.
+  [[nodiscard]] bool waits_before_lookup() const {
+    return (absl::StrContains(frames_, " rwsem_down_read") ||
+            absl::StrContains(frames_, " d_alloc_parallel+")) &&
+           !absl::StrContains(frames_, " fuse_");
   }
 
   // True in a system call through int 0x80 or the 32-bit vDSO, which has the numbers of i386.

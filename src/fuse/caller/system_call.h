@@ -58,6 +58,8 @@ class SystemCall {
   // Compares the arguments and the stack pointer too.
   friend bool operator==(const SystemCall&, const SystemCall&) = default;
 
+  void transfer_state(auto& archive);
+
  private:
   using Arguments = std::array<uint64_t, 6>;
 

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdio>
 
+#include "fuse/nodes/node_table.h"
 #include "protocol/permissions.h"
 
 namespace reelfs::fuse {
@@ -59,13 +60,24 @@ struct stat convert_to_stat(const Attributes& attributes) {
   return result;
 }
 
+struct stat convert_node_attributes(const KernelNode& node, const Attributes& attributes) {
+  const Attributes* filled = node.directory ? node.directory->filled_attributes.get() : nullptr;
+  if (filled == nullptr || !attributes.has_partial_times || attributes.link_count == 0 ||
+      attributes.change_time > filled->change_time) {
+    return convert_to_stat(attributes);
+  }
+  Attributes merged = *filled;
+  set_permissions(merged, get_permissions(attributes));
+  return convert_to_stat(merged);
+}
+
 struct statvfs convert_to_statvfs(const FileSystemUsage& usage) {
   struct statvfs result = {};
   result.f_bsize = result.f_frsize = kStatvfsBlockSize;
   result.f_blocks = usage.total_bytes / kStatvfsBlockSize;
   result.f_bfree = result.f_bavail = usage.available_bytes / kStatvfsBlockSize;
-  result.f_files = usage.inode_count + kReportedFreeInodeCount;
-  result.f_ffree = result.f_favail = kReportedFreeInodeCount;
+  result.f_ffree = result.f_favail = usage.free_inode_count.value_or(kReportedFreeInodeCount);
+  result.f_files = usage.inode_count + result.f_ffree;
   result.f_namemax = kMaximumNameLength;
   return result;
 }

@@ -13,10 +13,16 @@
 
 namespace reelfs::fuse {
 
+struct KernelNode;
+
 // Returns the S_IFMT bits of `type`.
 [[nodiscard]] mode_t convert_to_mode(FileType type);
 Result<FileType> convert_to_file_type(mode_t mode);
 [[nodiscard]] struct stat convert_to_stat(const Attributes& attributes);
+// For a reply about `node`. Partial times are replaced if they are older than those that the kernel
+// has cached, because a concurrent stat can read them between its check and its copy.
+[[nodiscard]] struct stat convert_node_attributes(const KernelNode& node,
+                                                  const Attributes& attributes);
 [[nodiscard]] struct statvfs convert_to_statvfs(const FileSystemUsage& usage);
 // `field_mask` holds FUSE_SET_ATTR_* bits. The credentials and the inode are left empty.
 [[nodiscard]] SetAttributesRequest convert_to_changes(const struct stat& values, int field_mask);

@@ -11,8 +11,8 @@
 namespace reelfs::fuse {
 namespace {
 
-constexpr size_t kInodeLockThreadCount = 2;
-constexpr size_t kInvalidationThreadCount = 4;
+constexpr size_t kInodeLockThreadCount = 1;
+constexpr size_t kInvalidationThreadCount = 1;
 
 // Returns 0 or an errno. Unlike libfuse, it logs no failure.
 template <typename Body>

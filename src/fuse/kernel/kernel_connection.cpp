@@ -15,7 +15,10 @@
 #include <cstring>
 #include <thread>
 
+#include "base/check.h"
+#include "fuse/mount_point.h"
 #include "fuse/mount_state.h"
+#include "fuse/restart/restart_request.h"
 #include "runtime/real/file_descriptor.h"
 #include "runtime/real/named_thread.h"
 #include "runtime/real/real_event_loop.h"
@@ -86,6 +89,15 @@ std::optional<struct statx> find_cached_attributes(int directory, const std::str
   return attributes;
 }
 
+// Makes `descriptor` poll like an ended connection.
+void replace_with_broken_pipe(int descriptor) {
+  std::array<int, 2> ends{};
+  if (descriptor < 0 || pipe2(ends.data(), O_CLOEXEC) != 0) return;
+  const FileDescriptor read_end(ends[0]);
+  const FileDescriptor write_end(ends[1]);
+  dup3(write_end.get_value(), descriptor, O_CLOEXEC);
+}
+
 }  // namespace
 
 std::optional<dev_t> find_device_number(int directory, const std::string& path) {
@@ -110,8 +122,12 @@ KernelConnection::~KernelConnection() {
   watcher_.reset();
   if (session_ == nullptr) return;
   // libfuse unmounts by path, unless the connection has ended. Then it only frees memory.
+  const bool needs_detach = is_adopted_ && owns_mount_point_ && !has_ended();
+  if (!owns_mount_point_) replace_with_broken_pipe(fuse_session_fd(session_));
   if (owns_mount_point_ || has_ended()) fuse_session_unmount(session_);
   fuse_session_destroy(session_);
+  // libfuse knows only the mount points at which it has mounted.
+  if (needs_detach) detach_mount(state_.options.mount_point);
 }
 
 bool KernelConnection::has_ended() const {
@@ -119,30 +135,68 @@ bool KernelConnection::has_ended() const {
   return poll(&device, 1, 0) == 1;
 }
 
+void KernelConnection::create_session(const std::vector<std::string>& arguments,
+                                      fuse_lowlevel_ops operations) {
+  operations.retrieve_reply = [](fuse_req_t handle, void* connection, fuse_ino_t /*node*/,
+                                 off_t /*offset*/, fuse_bufvec* data) {
+    auto& retrievals = static_cast<KernelConnection*>(connection)->retrievals_;
+    const Future<std::string> retrieval = std::move(retrievals.front());
+    retrievals.pop_front();
+    retrieval.set_value(std::string(static_cast<const char*>(data->buf[0].mem), data->buf[0].size));
+    fuse_reply_none(handle);
+  };
+  fuse_args parsed_arguments = {};
+  fuse_opt_add_arg(&parsed_arguments, "reelfs");
+  for (const std::string& argument : arguments)
+    fuse_opt_add_arg(&parsed_arguments, argument.c_str());
+  session_ = fuse_session_new(&parsed_arguments, &operations, sizeof(operations), this);
+  fuse_opt_free_args(&parsed_arguments);
+}
+
 Status KernelConnection::mount_device(const std::string& mount_point,
                                       const std::vector<std::string>& flags,
                                       fuse_lowlevel_ops operations, Callback on_unmount) {
-  operations.retrieve_reply = [](fuse_req_t handle, void* connection, fuse_ino_t /*node*/,
-                                 off_t /*offset*/, fuse_bufvec* /*data*/) {
-    ++static_cast<KernelConnection*>(connection)->received_marker_count_;
-    static_cast<KernelConnection*>(connection)->marker_waiters_.notify_all();
-    fuse_reply_none(handle);
-  };
-  std::string program_name = "reelfs";
   std::string mount_options = "-ofsname=reelfs,subtype=reelfs,noatime,default_permissions";
   if (geteuid() == 0) mount_options += ",allow_other";
   for (const std::string& flag : flags) mount_options += "," + flag;
-  std::array argument_values = {program_name.data(), mount_options.data()};
-  fuse_args arguments = FUSE_ARGS_INIT(argument_values.size(), argument_values.data());
-  session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
-  fuse_opt_free_args(&arguments);
-  if (session_ == nullptr || fuse_session_mount(session_, mount_point.c_str()) != 0) {
+  create_session({mount_options}, operations);
+  const auto mount_session = [&]() -> Status {
+    if (session_ != nullptr && fuse_session_mount(session_, mount_point.c_str()) == 0) return {};
     return make_error(ErrorCode::kIoError,
                       "cannot mount FUSE at {}; it needs /dev/fuse, and root or fusermount3",
                       mount_point);
-  }
+  };
+  std::optional<Status> hidden_status;
+  if (state_.options.kernel_cache_mode == KernelCacheMode::kFull &&
+      BoundRoot::is_useful(state_.options.kernel_flags))
+    hidden_status = bound_root_.mount_hidden_directory(mount_point, mount_session);
+  owns_mount_point_ = !hidden_status;
+  RETURN_IF_ERROR(hidden_status ? *hidden_status : mount_session());
+  RETURN_IF_ERROR(attach_device(get_descriptor(), std::move(on_unmount)));
+  watch_device();
+  return {};
+}
 
-  const int descriptor = fuse_session_fd(session_);
+Status KernelConnection::adopt_device(int descriptor, std::string_view initialization_request,
+                                      fuse_lowlevel_ops operations, Callback on_unmount) {
+  is_adopted_ = true;
+  create_session({}, operations);
+  if (session_ == nullptr) return make_error(ErrorCode::kIoError, "cannot create a FUSE session");
+  RETURN_IF_ERROR(attach_device(descriptor, std::move(on_unmount)));
+  // libfuse refuses every request before this one. The kernel rejects the second reply.
+  dispatch_saved_request(initialization_request);
+  return {};
+}
+
+void KernelConnection::abandon_device() {
+  watcher_.reset();
+  owns_mount_point_ = false;
+  // libfuse keeps the number, which must not be reused.
+  const FileDescriptor substitute(open("/dev/null", O_RDWR | O_CLOEXEC));
+  dup3(substitute.get_value(), get_descriptor(), O_CLOEXEC);
+}
+
+Status KernelConnection::attach_device(int descriptor, Callback on_unmount) {
   const fuse_custom_io custom_io{.writev = write_reply, .read = read_device};
   if (const int result = fuse_session_custom_io(session_, &custom_io, descriptor); result != 0) {
     return make_system_error("configure", "/dev/fuse", -result);
@@ -152,11 +206,17 @@ Status KernelConnection::mount_device(const std::string& mount_point,
   }
   on_unmount_ = std::move(on_unmount);
   watcher_.emplace(RealEventLoop::get_current().get_poller(), descriptor);
-  watch_device();
+  return {};
+}
+
+Status KernelConnection::attach_mount(const std::string& mount_point) {
+  RETURN_IF_ERROR(bound_root_.attach_child(mount_point));
+  owns_mount_point_ = true;
   return {};
 }
 
 Future<bool> KernelConnection::invalidate_names(std::vector<KernelName> names) {
+  for (KernelName& name : names) name.parent = get_kernel_id(name.parent);
   return start_work(expiry_pool_, [session = session_, names = std::move(names)] {
     for (const auto& [parent, name] : names) {
       while (fuse_lowlevel_notify_inval_entry(session, parent.value, name.c_str(), name.size()) ==
@@ -227,6 +287,7 @@ Future<bool> KernelConnection::reply_in_background(fuse_req_t handle, Bytes data
 
 void KernelConnection::finish_work() {
   --pending_work_count_;
+  ++finished_work_count_;
   work_waiters_.notify_all();
 }
 
@@ -234,14 +295,20 @@ Task<> KernelConnection::wait_for_workers() {
   while (pending_work_count_ > 0) co_await work_waiters_.wait();
 }
 
-// The kernel answers a retrieval, here of no bytes, with a request at the end of its queue.
 Task<Status> KernelConnection::wait_for_device_queue(KernelNodeId file) {
-  const int result = fuse_lowlevel_notify_retrieve(session_, file.value, 0, 0, this);
+  CO_RETURN_IF_ERROR(co_await retrieve_pages(file, 0, 0));
+  co_return Status();
+}
+
+// The kernel answers a retrieval with a request at the end of its queue.
+Task<Result<std::string>> KernelConnection::retrieve_pages(KernelNodeId file, uint64_t offset,
+                                                           size_t length) {
+  const int result =
+      fuse_lowlevel_notify_retrieve(session_, file.value, length, static_cast<off_t>(offset), this);
   if (result == -ENOENT) co_return make_error(ErrorCode::kStaleInode);
   if (result != 0) co_return make_system_error("notify", "/dev/fuse", -result);
-  const uint64_t marker_number = ++sent_marker_count_;
-  while (received_marker_count_ < marker_number) co_await marker_waiters_.wait();
-  co_return Status();
+  const Future<std::string> retrieval = retrievals_.emplace_back();
+  co_return co_await retrieval.get_value();
 }
 
 ssize_t KernelConnection::write_reply(int descriptor, iovec* buffers, int buffer_count,
@@ -264,10 +331,7 @@ void KernelConnection::watch_device() {
 
 void KernelConnection::read_requests() {
   for (int request_count = 0; request_count < kMaximumRequestsPerBatch; ++request_count) {
-    // A write that is still buffered owns the previous buffer.
-    if (buffer_.use_count() != 1) {
-      buffer_ = std::make_unique_for_overwrite<char[]>(kRequestBufferSize);
-    }
+    reserve_buffer();
     const ssize_t size = read(fuse_session_fd(session_), buffer_.get(), kRequestBufferSize);
     if (size < 0 && errno == EAGAIN) break;
     // ENOENT means that the request was interrupted before it could be read.
@@ -276,12 +340,34 @@ void KernelConnection::read_requests() {
       on_unmount_();
       return;
     }
-    if (initialization_request_id_ == 0) record_initialization(size);
-    convert_tmpfile_to_create(buffer_.get());
-    const fuse_buf request{.size = static_cast<size_t>(size), .mem = buffer_.get()};
-    fuse_session_process_buf(session_, &request);
+    if (!bound_root_.convert_request(get_descriptor(), buffer_.get())) continue;
+    const std::string_view request(buffer_.get(), size);
+    if (!try_accept_restart_request(state_, request) &&
+        !state_.request_gate.try_defer_request(request)) {
+      dispatch_buffer(size);
+    }
   }
   watch_device();
+}
+
+void KernelConnection::reserve_buffer() {
+  // A write that is still buffered owns the previous buffer.
+  if (buffer_.use_count() != 1)
+    buffer_ = std::make_unique_for_overwrite<char[]>(kRequestBufferSize);
+}
+
+void KernelConnection::dispatch_saved_request(std::string_view request) {
+  REELFS_CHECK(request.size() <= kRequestBufferSize, "a request has {} bytes", request.size());
+  reserve_buffer();
+  std::ranges::copy(request, buffer_.get());
+  dispatch_buffer(request.size());
+}
+
+void KernelConnection::dispatch_buffer(size_t request_size) {
+  if (initialization_request_id_ == 0) record_initialization(request_size);
+  convert_tmpfile_to_create(buffer_.get());
+  const fuse_buf request{.size = request_size, .mem = buffer_.get()};
+  fuse_session_process_buf(session_, &request);
 }
 
 void KernelConnection::record_initialization(size_t request_size) {
@@ -291,6 +377,7 @@ void KernelConnection::record_initialization(size_t request_size) {
   } request = {};
   std::memcpy(&request, buffer_.get(), std::min(request_size, sizeof(request)));
   if (request.header.opcode != FUSE_INIT) return;
+  initialization_request_.assign(buffer_.get(), request_size);
   initialization_request_id_ = request.header.unique;
   offered_flags_ = request.body.flags;
   if ((offered_flags_ & FUSE_INIT_EXT) != 0) offered_flags_ |= uint64_t{request.body.flags2} << 32;

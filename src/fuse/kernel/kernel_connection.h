@@ -2,6 +2,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -10,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "fuse/kernel/bound_root.h"
 #include "fuse/kernel/overflow_pool.h"
 #include "fuse/nodes/node_table.h"
 #include "runtime/future.h"
@@ -43,6 +45,28 @@ class KernelConnection {
   // `on_unmount` is called when the kernel ends the connection.
   Status mount_device(const std::string& mount_point, const std::vector<std::string>& flags,
                       fuse_lowlevel_ops operations, Callback on_unmount);
+  // Must follow mount_device, on another thread. The mount may be invisible until then.
+  Status attach_mount(const std::string& mount_point);
+  [[nodiscard]] KernelNodeId get_kernel_id(KernelNodeId id) const {
+    return bound_root_.get_kernel_id(id);
+  }
+  [[nodiscard]] BoundRoot& get_bound_root() { return bound_root_; }
+  // Continues the connection of another daemon, which has answered `initialization_request`. It
+  // reads no request before watch_device.
+  Status adopt_device(int descriptor, std::string_view initialization_request,
+                      fuse_lowlevel_ops operations, Callback on_unmount);
+  void watch_device();
+  // Leaves the connection and the mount to another daemon. Requires is_idle.
+  void abandon_device();
+  [[nodiscard]] int get_descriptor() const { return fuse_session_fd(session_); }
+  [[nodiscard]] const std::string& get_initialization_request() const {
+    return initialization_request_;
+  }
+  // Dispatches a request that was read earlier. It must not be called during a dispatch.
+  void dispatch_saved_request(std::string_view request);
+  // True if no worker is in the kernel, and no answer of the kernel is awaited.
+  [[nodiscard]] bool is_idle() const { return pending_work_count_ == 0 && retrievals_.empty(); }
+  [[nodiscard]] uint64_t get_finished_work_count() const { return finished_work_count_; }
   // True after an unmount or an abort. Requires that mount_device has succeeded. Thread-safe.
   [[nodiscard]] bool has_ended() const;
   // Keeps the destructor from unmounting whatever is at the mount point now.
@@ -60,7 +84,8 @@ class KernelConnection {
   // Makes the kernel drop the node's attributes, and ignore those in the replies to earlier
   // requests. It does not block. Returns false if the kernel does not have the node.
   bool invalidate_attributes(KernelNodeId node) {
-    return fuse_lowlevel_notify_inval_inode(session_, node.value, /*off=*/-1, 0) == 0;
+    return fuse_lowlevel_notify_inval_inode(session_, get_kernel_id(node).value, /*off=*/-1, 0) ==
+           0;
   }
   // Removes the dentries of `names`, those below them, and their mounts. It waits for the locks of
   // their parents.
@@ -85,13 +110,18 @@ class KernelConnection {
   // Waits until the requests that could be read from the device now have been dispatched. `file`
   // is any regular file. Returns kStaleInode if the kernel does not have it.
   Task<Status> wait_for_device_queue(KernelNodeId file);
+  // The same wait. Returns the cached bytes of that range, up to the first absent page.
+  Task<Result<std::string>> retrieve_pages(KernelNodeId file, uint64_t offset, size_t length);
 
  private:
   static ssize_t write_reply(int descriptor, iovec* buffers, int buffer_count, void* user_data);
 
+  void create_session(const std::vector<std::string>& arguments, fuse_lowlevel_ops operations);
+  Status attach_device(int descriptor, Callback on_unmount);
   void finish_work();
-  void watch_device();
   void read_requests();
+  void reserve_buffer();
+  void dispatch_buffer(size_t request_size);
   void record_initialization(size_t request_size);
 
   MountState& state_;
@@ -100,17 +130,20 @@ class KernelConnection {
   WorkerPool& expiry_pool_;
   WorkerPool& reply_pool_;
   fuse_session* session_ = nullptr;
+  BoundRoot bound_root_;
   bool owns_mount_point_ = true;
+  bool is_adopted_ = false;
   std::optional<DescriptorWatcher> watcher_;
   Callback on_unmount_;
   std::shared_ptr<char[]> buffer_;
+  std::string initialization_request_;
   uint64_t initialization_request_id_ = 0;
   uint64_t offered_flags_ = 0;
   size_t pending_work_count_ = 0;
+  uint64_t finished_work_count_ = 0;
   WaitList work_waiters_;
-  uint64_t sent_marker_count_ = 0;
-  uint64_t received_marker_count_ = 0;
-  WaitList marker_waiters_;
+  // The kernel answers them in order.
+  std::deque<Future<std::string>> retrievals_;
 };
 
 }  // namespace reelfs::fuse

@@ -40,6 +40,7 @@ bool may_use_groups(const Request& request) {
 
 Request::~Request() {
   if (!is_answered()) fuse_reply_err(handle_, ENOTCONN);
+  if (end_) end_->set_value(true);
 }
 
 void Request::set_session(std::shared_ptr<client::Session> session) {
@@ -87,6 +88,12 @@ Credentials Request::get_primary_credentials() const {
   return {UserId(caller.uid), GroupId(caller.gid)};
 }
 
+bool Request::lacks_search_capability() const {
+  if (!lacks_search_capability_)
+    lacks_search_capability_ = fuse::lacks_search_capability(get_thread_id());
+  return *lacks_search_capability_;
+}
+
 Task<Status> Request::load_groups() {
   if (groups_ || !is_caller_visible() || !may_use_groups(*this)) co_return Status();
   Result<std::vector<GroupId>> groups = state_.groups.read_groups(get_thread_id());
@@ -129,9 +136,10 @@ Task<Result<std::shared_ptr<SessionFile>>> Request::obtain_file(HandleId id) {
 fuse_entry_param Request::register_entry(const KernelName& name,
                                          const Attributes& attributes) const {
   const KernelNodeId id = state_.nodes.add_lookup(name, attributes);
-  const fuse_entry_param entry{
-      .ino = id.value, .generation = state_.node_generation, .attr = convert_to_stat(attributes)};
   KernelNode& node = state_.nodes.get_node(id);
+  const fuse_entry_param entry{.ino = id.value,
+                               .generation = state_.node_generation,
+                               .attr = convert_node_attributes(node, attributes)};
   if (node.lookup_count == 1) node.file_size.raise_size(attributes.size);
   auto& observation = node.link_observation;
   if (!observation || observation->session != start_observation_.session ||
@@ -152,8 +160,9 @@ KernelNodeId Request::reply_with_alias(const KernelName& name, const Attributes&
 }
 
 void Request::reply_with_unlisted_entry(const KernelName& name, const Attributes& attributes) {
-  send_entry({.ino = state_.nodes.add_lookup(name, attributes).value,
-              .attr = convert_to_stat(attributes)});
+  const KernelNodeId id = state_.nodes.add_lookup(name, attributes);
+  send_entry(
+      {.ino = id.value, .attr = convert_node_attributes(state_.nodes.get_node(id), attributes)});
 }
 
 void Request::reply_with_node(KernelNodeId id, const Attributes& attributes) {
@@ -162,7 +171,7 @@ void Request::reply_with_node(KernelNodeId id, const Attributes& attributes) {
   node.may_have_other_dentry = true;
   node.held_inode.reset();
   node.permissions.observe_attributes(attributes);
-  send_entry({.ino = id.value, .attr = convert_to_stat(attributes)});
+  send_entry({.ino = id.value, .attr = convert_node_attributes(node, attributes)});
 }
 
 void Request::send_entry(fuse_entry_param entry) {
@@ -179,17 +188,22 @@ void Request::send_entry(fuse_entry_param entry) {
   }
   if (const auto directory = state_.nodes.find_directory(InodeId(entry.attr.st_ino)))
     state_.nodes.get_directory(*directory).add_recent_thread(get_thread_id());
-  if (fuse_reply_entry(take_handle(), &entry) != 0) {
+  fuse_entry_param reply = entry;
+  reply.ino = state_.kernel.get_kernel_id(KernelNodeId(entry.ino)).value;
+  if (fuse_reply_entry(take_handle(), &reply) != 0) {
     state_.nodes.forget_lookups(KernelNodeId(entry.ino), 1);
+  } else if (node.directory || S_ISLNK(entry.attr.st_mode)) {
+    state_.kernel_cache.record_use(KernelNodeId(entry.ino), KernelCache::UseKind::kLookup);
   }
 }
 
 void Request::reply_with_attributes(KernelNodeId id, const Attributes& attributes) {
   KernelNode& node = state_.nodes.get_node(id);
   node.permissions.observe_attributes(attributes);
-  const struct stat converted = convert_to_stat(attributes);
+  const struct stat converted = convert_node_attributes(node, attributes);
   if (node.last_attributes) *node.last_attributes = converted;
   fuse_reply_attr(take_handle(), &converted, /*attr_timeout=*/0);
+  if (node.directory) state_.kernel_cache.record_use(id, KernelCache::UseKind::kGetattr);
 }
 
 void Request::try_reply_with_last_attributes(KernelNodeId id) {

@@ -40,7 +40,11 @@ class Request {
   [[nodiscard]] bool requires_groups(uint32_t opcode) const;
   [[nodiscard]] Credentials read_credentials() const;
   [[nodiscard]] pid_t get_thread_id() const { return fuse_req_ctx(handle_)->pid; }
+  // 0 unless the request creates an inode.
+  [[nodiscard]] mode_t get_umask() const { return fuse_req_ctx(handle_)->umask & ACCESSPERMS; }
   [[nodiscard]] bool is_caller_visible() const { return is_thread_visible(get_thread_id()); }
+  // True if the caller is known to have neither CAP_DAC_OVERRIDE nor CAP_DAC_READ_SEARCH.
+  [[nodiscard]] bool lacks_search_capability() const;
   [[nodiscard]] InodeId get_inode(KernelNodeId node) const {
     return state_.nodes.get_node(node).inode;
   }
@@ -65,6 +69,8 @@ class Request {
   [[nodiscard]] fuse_entry_param register_entry(const KernelName& name,
                                                 const Attributes& attributes) const;
 
+  // Returns a future that is set after the reply.
+  Future<bool> get_end() { return end_ ? *end_ : end_.emplace(); }
   [[nodiscard]] bool is_answered() const { return handle_ == nullptr; }
   [[nodiscard]] fuse_req_t get_handle() const { return handle_; }
   // Returns the handle for exactly one call of a fuse_reply function.
@@ -92,6 +98,8 @@ class Request {
   std::shared_ptr<client::Session> session_;
   LinkObservation start_observation_;
   std::optional<std::vector<GroupId>> groups_;
+  std::optional<Future<bool>> end_;
+  mutable std::optional<bool> lacks_search_capability_;
   bool expects_mount_point_ = false;
   bool expects_hidden_reference_ = false;
 };

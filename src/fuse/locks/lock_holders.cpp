@@ -6,49 +6,58 @@
 #include "fuse/caller/process_status.h"
 
 namespace reelfs::fuse {
+namespace {
 
-void LockHolders::update_processes(ProcessInspector& inspector) {
-  const auto is_unknown = [](pid_t id) {
-    return !is_thread_visible(id) || (is_thread_hidden(id) && !has_process_exited(id));
-  };
-  has_unknown_process_ |= std::erase_if(processes_, is_unknown) > 0;
-  if (processes_.empty() || (std::exchange(has_read_descriptors_, true) &&
-                             std::ranges::none_of(processes_, has_process_exited)))
-    return;
-  std::erase_if(processes_, [&](pid_t id) {
-    const ProcessFiles& files = inspector.read_files(id);
-    return files.is_known ? !files.inodes.contains(locked_inode_) : has_process_exited(id);
-  });
-  if (processes_.empty()) processes_ = find_sharing_processes(inspector);
+bool is_unknown_thread(pid_t id) {
+  return !is_thread_visible(id) || (is_thread_hidden(id) && !has_process_exited(id));
+}
+
+}  // namespace
+
+LockHolders::LockHolders(ProcessInspector& inspector, const LockOrigin& origin)
+    : inspector_(inspector), origin_(origin) {
+  for (const pid_t id : origin.requesting_processes) add_if_file_is_open(id);
+  is_inherited_ = origin.has_flock || processes_.empty();
+  if (is_inherited_) add_if_file_is_open(origin.opener);
   has_unknown_process_ |= processes_.empty();
 }
 
-std::set<pid_t> LockHolders::find_sharing_processes(ProcessInspector& inspector) const {
-  std::set<pid_t> processes = inspector.list_processes_with_file(locked_inode_);
-  const pid_t opener = read_process_id(openers_.locked_file_thread);
-  if (opener != 0 && !inspector.read_files(opener).is_known && !has_process_exited(opener))
-    processes.insert(opener);
-  // Otherwise any of them can have inherited the locked file.
-  if (!processes.contains(opener)) return processes;
-  std::erase_if(processes, [&](pid_t id) {
-    const std::vector<pid_t>& ancestry = inspector.read_ancestry(id);
-    return std::ranges::count(ancestry, opener) == 0 &&
-           std::ranges::any_of(ancestry, [this](pid_t ancestor) {
-             return openers_.other_threads.contains(ancestor);
-           });
-  });
-  return processes;
+bool LockHolders::includes_thread(pid_t thread_id) const {
+  if (is_unknown_thread(thread_id)) return has_unknown_process_;
+  const std::vector<pid_t>& ancestry = inspector_.read_ancestry(thread_id);
+  // A process that has exited has left its other descriptors to the same children.
+  if (ancestry.empty())
+    return thread_id == origin_.opener || origin_.requesting_processes.contains(thread_id);
+  return std::ranges::any_of(
+      ancestry, [this](pid_t id) { return processes_.contains(id) || has_inherited_file(id); });
 }
 
-bool LockHolders::includes_thread(ProcessInspector& inspector, pid_t thread_id) const {
-  const std::vector<pid_t>& ancestry = inspector.read_ancestry(thread_id);
-  if (ancestry.empty()) return has_unknown_process_;
-  return std::ranges::any_of(ancestry, [this](pid_t id) { return processes_.contains(id); });
-}
-
-bool LockHolders::may_map_inode(ProcessInspector& inspector, InodeId inode) const {
+bool LockHolders::may_map_inode(InodeId inode) const {
   return std::ranges::any_of(processes_, [&](pid_t id) {
-    return inspector.read_files(id).read_write_descriptors.contains(inode);
+    return inspector_.read_files(id).read_write_descriptors.contains(inode);
+  });
+}
+
+bool LockHolders::has_file_open(pid_t process_id) const {
+  return origin_.sharing_processes.contains(process_id) ||
+         inspector_.read_files(process_id).inodes.contains(origin_.inode);
+}
+
+void LockHolders::add_if_file_is_open(pid_t thread_id) {
+  has_unknown_process_ |= is_unknown_thread(thread_id);
+  const std::vector<pid_t>& ancestry = inspector_.read_ancestry(thread_id);
+  if (ancestry.empty()) return;
+  const pid_t id = ancestry.front();
+  if ((has_file_open(id) || !inspector_.read_files(id).is_known) && !has_process_exited(id))
+    processes_.insert(id);
+}
+
+bool LockHolders::has_inherited_file(pid_t process_id) const {
+  if (!is_inherited_ || !has_file_open(process_id)) return false;
+  const std::vector<pid_t>& ancestry = inspector_.read_ancestry(process_id);
+  return std::ranges::none_of(origin_.other_openers, [&](pid_t opener) {
+    const std::vector<pid_t>& opener_ancestry = inspector_.read_ancestry(opener);
+    return !opener_ancestry.empty() && std::ranges::count(ancestry, opener_ancestry.front()) > 0;
   });
 }
 

@@ -1,46 +1,49 @@
 #pragma once
 
 #include <set>
-#include <utility>
 
 #include "fuse/locks/process_inspector.h"
 
 namespace reelfs::fuse {
 
-// The threads that have opened a locked file, and the other open files of its inode.
-struct FileOpeners {
-  pid_t locked_file_thread = 0;
-  std::set<pid_t> other_threads;
+// What the kernel's requests have said about the locks of one open file. The id of a caller outside
+// the daemon's PID namespace is 0.
+struct LockOrigin {
+  InodeId inode;
+  std::set<pid_t> requesting_processes;
+  // A process, or one of its threads.
+  pid_t opener = 0;
+  // Those of the inode's other open files.
+  std::set<pid_t> other_openers;
+  // They have had the file open since the expiry. /proc omits a descriptor during its close.
+  std::set<pid_t> sharing_processes;
+  bool has_flock = false;
 };
 
-// The processes that rely on the locks of one open file. That is the process that requested them,
-// while it has the file open. A descriptor outlasts it after a fork, as in `flock 9`, and then they
-// are all processes that have the inode open, except those known to have another open file.
+// The processes that hold the locks of one open file now: all that have that file open. A POSIX
+// lock is not inherited, so a byte-range lock belongs to its requester while that has it open.
 class LockHolders {
  public:
-  // `requesting_processes` has 0 for a process outside the daemon's PID namespace.
-  LockHolders(InodeId locked_inode, std::set<pid_t> requesting_processes, FileOpeners openers)
-      : locked_inode_(locked_inode),
-        processes_(std::move(requesting_processes)),
-        openers_(std::move(openers)) {}
+  // Both must outlive this object.
+  LockHolders(ProcessInspector& inspector, const LockOrigin& origin);
 
-  // Removes the processes that have exited or closed the file, and replaces the last one. After the
-  // first call, only an exit causes that.
-  void update_processes(ProcessInspector& inspector);
   // True if the thread belongs to a holder or to a descendant of one. If a holder cannot be
   // identified, it is also true for every thread that cannot.
-  [[nodiscard]] bool includes_thread(ProcessInspector& inspector, pid_t thread_id) const;
-  // True if a holder has `inode` open with O_RDWR.
-  [[nodiscard]] bool may_map_inode(ProcessInspector& inspector, InodeId inode) const;
+  [[nodiscard]] bool includes_thread(pid_t thread_id) const;
+  // True if the requester or the opener is a holder, and has `inode` open with O_RDWR.
+  [[nodiscard]] bool may_map_inode(InodeId inode) const;
+  [[nodiscard]] const std::set<pid_t>& get_processes() const { return processes_; }
 
  private:
-  [[nodiscard]] std::set<pid_t> find_sharing_processes(ProcessInspector& inspector) const;
+  [[nodiscard]] bool has_file_open(pid_t process_id) const;
+  void add_if_file_is_open(pid_t thread_id);
+  [[nodiscard]] bool has_inherited_file(pid_t process_id) const;
 
-  InodeId locked_inode_;
+  ProcessInspector& inspector_;
+  const LockOrigin& origin_;
   std::set<pid_t> processes_;
-  FileOpeners openers_;
-  bool has_read_descriptors_ = false;
   bool has_unknown_process_ = false;
+  bool is_inherited_ = false;
 };
 
 }  // namespace reelfs::fuse

@@ -1,7 +1,6 @@
 #include "fuse/locks/lost_lock_fence.h"
 
 #include <fcntl.h>
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -17,18 +16,11 @@ constexpr Duration kHolderInspectionTimeout = 10s;
 
 std::vector<FileLock> list_lost_ranges(const std::weak_ptr<SessionFile>& file) {
   const std::shared_ptr<SessionFile> open = file.lock();
-  return open ? open->file->list_exclusive_locks() : std::vector<FileLock>();
+  return open ? open->file->list_locks() : std::vector<FileLock>();
 }
 
-FileOpeners list_openers(MountState& state, HandleId locked_id) {
-  const FileHandle& locked = state.files.get_handle(locked_id);
-  FileOpeners openers{.locked_file_thread = locked.opening_thread_id};
-  for (const HandleId id : state.files.list_ids()) {
-    const FileHandle& handle = state.files.get_handle(id);
-    if (handle.node == locked.node && handle.opening_thread_id != locked.opening_thread_id)
-      openers.other_threads.insert(handle.opening_thread_id);
-  }
-  return openers;
+pid_t get_opener(const FileHandle& handle) {
+  return handle.mapping_process_id.value_or(handle.opening_thread_id);
 }
 
 }  // namespace
@@ -59,7 +51,7 @@ bool LostLockFence::has_lost_locks() {
   const auto session = state_.sessions.find_current_session();
   if (!session || session->get_id() != searched_session_) add_locks_of_ended_sessions();
   searched_session_ = session ? session->get_id() : SessionId();
-  std::erase_if(locks_, [](const auto& lock) { return list_lost_ranges(lock->open).empty(); });
+  std::erase_if(locks_, [](const auto& lock) { return list_lost_ranges(lock.open).empty(); });
   return !locks_.empty();
 }
 
@@ -74,81 +66,123 @@ Task<Status> LostLockFence::check_write_back(KernelNodeId node) {
   std::vector<pid_t> process_ids;
   for (auto entry = state_.writable_handles.lower_bound({node, HandleId()});
        entry != state_.writable_handles.end() && entry->first.first == node; ++entry) {
-    if (const auto process_id = entry->second->mapping_process_id)
-      process_ids.push_back(*process_id);
+    const FileHandle& handle = *entry->second;
+    if (!handle.mapping_process_id) continue;
+    if (handle.current->session->has_ended() && handle.current->file->is_inode_locked())
+      co_return make_error(ErrorCode::kSessionExpired);
+    process_ids.push_back(*handle.mapping_process_id);
   }
   co_return co_await check_holders(std::move(process_ids), state_.nodes.get_node(node).inode);
 }
 
-Task<> LostLockFence::collect_fenced_stores(const SessionFile& open) {
-  if (open.session->has_ended() && has_lost_locks() &&
-      !open.session->list_exclusive_locks(open.file->get_inode()).empty())
-    co_await state_.file_synchronizer.collect_other_stores(open.file->get_inode());
+Status LostLockFence::check_lock_request(InodeId inode, const FileLock& lock) {
+  Status status;
+  if (lock.type == LockType::kUnlock) return status;
+  for (const LostLock& lost : list_locks_of_inode(inode)) {
+    for (const FileLock& range : lost.open.lock()->file->list_granted_locks_in_range(lock)) {
+      // The kernel reuses the owner id of a closed file.
+      if (range.owner == lock.owner && state_.files.find_handle(lost.handle) != nullptr)
+        return make_error(ErrorCode::kSessionExpired);
+      if (range.type == LockType::kExclusive || lock.type == LockType::kExclusive)
+        status = make_error(ErrorCode::kLockConflict);
+    }
+  }
+  return status;
+}
+
+Task<> LostLockFence::release_locks(InodeId inode, FileLock unlock) {
+  if (list_locks_of_inode(inode).empty()) co_return;
+  co_await state_.file_synchronizer.collect_other_stores(inode);
+  for (const LostLock& lost : list_locks_of_inode(inode)) {
+    if (const std::shared_ptr<SessionFile> open = lost.open.lock())
+      co_await open->file->record_expired_lock_request(unlock);
+  }
+}
+
+Task<> LostLockFence::record_close(HandleId id, LockOwnerId owner, pid_t thread_id) {
+  if (!has_lost_locks()) co_return;
+  add_sharing_process(id, read_process_id(thread_id));
+  co_await release_locks(state_.files.get_handle(id).current->file->get_inode(),
+                         FileLock{.owner = owner});
 }
 
 Task<> LostLockFence::identify_holders() {
   if (has_lost_locks()) static_cast<void>(co_await check_holders({}, std::nullopt));
 }
 
+void LostLockFence::add_sharing_process(HandleId id, pid_t process_id) {
+  const auto lock = std::ranges::find(locks_, id, &LostLock::handle);
+  if (lock != locks_.end()) lock->sharing_processes.insert(process_id);
+}
+
 void LostLockFence::add_locks_of_ended_sessions() {
-  std::set<std::shared_ptr<SessionFile>> known_files;
-  for (const auto& lock : locks_) known_files.insert(lock->open.lock());
+  std::set<HandleId> known_handles;
+  for (const LostLock& lock : locks_) known_handles.insert(lock.handle);
   for (const HandleId id : state_.files.list_ids()) {
-    const std::shared_ptr<SessionFile>& open = state_.files.get_handle(id).current;
-    if (!open->session->has_ended() || known_files.contains(open)) continue;
-    std::set<pid_t> process_ids;
-    for (const FileLock& range : open->file->list_exclusive_locks())
-      process_ids.insert(static_cast<pid_t>(range.process_id));
-    if (process_ids.empty()) continue;
+    const FileHandle& handle = state_.files.get_handle(id);
+    if (!handle.current->session->has_ended() || known_handles.contains(id)) continue;
+    const std::vector<FileLock> ranges = handle.current->file->list_locks();
+    if (ranges.empty()) continue;
     spdlog::warn(
-        "process {} has lost its exclusive lock on inode {}; all changes by its holders and their "
-        "descendants fail with EIO until they unlock or close that file",
-        fmt::join(process_ids, ", "), open->file->get_inode());
-    locks_.push_back(std::make_shared<LostLock>(LostLock{
-        open,
-        LockHolders(open->file->get_inode(), std::move(process_ids), list_openers(state_, id))}));
+        "process {} has lost its lock on inode {}; until it unlocks or closes that file, all "
+        "changes by its holders and their descendants fail with EIO, and the lock excludes the "
+        "other processes of this mount",
+        ranges.front().process_id, handle.current->file->get_inode());
+    locks_.push_back({id, handle.current, get_opener(handle)});
   }
 }
 
-bool LostLockFence::is_reacquired(const LostLock& lock) const {
-  const auto session = state_.sessions.find_current_session();
-  if (!session) return false;
-  const client::OpenFile& file = *lock.open.lock()->file;
-  const std::vector<FileLock> held_ranges = session->list_exclusive_locks(file.get_inode());
-  return std::ranges::all_of(file.list_exclusive_locks(), [&](const FileLock& lost) {
-    return std::ranges::any_of(held_ranges, [&](const FileLock& held) {
-      return held.process_id != 0 && held.process_id == lost.process_id &&
-             held.family == lost.family && held.first_byte <= lost.first_byte &&
-             held.last_byte >= lost.last_byte;
-    });
+std::vector<LostLockFence::LostLock> LostLockFence::list_locks_of_inode(InodeId inode) {
+  if (!has_lost_locks()) return {};
+  std::vector<LostLock> locks = locks_;
+  std::erase_if(locks, [inode](const LostLock& lock) {
+    return lock.open.lock()->file->get_inode() != inode;
   });
+  return locks;
+}
+
+LockOrigin LostLockFence::describe_origin(const LostLock& lock) const {
+  const client::OpenFile& file = *lock.open.lock()->file;
+  LockOrigin origin{.inode = file.get_inode(),
+                    .opener = lock.opener,
+                    .sharing_processes = lock.sharing_processes};
+  for (const FileLock& range : file.list_locks()) {
+    origin.requesting_processes.insert(static_cast<pid_t>(range.process_id));
+    origin.has_flock |= range.family == LockFamily::kFlock;
+  }
+  for (const HandleId id : state_.files.list_ids()) {
+    const FileHandle& handle = state_.files.get_handle(id);
+    if (handle.current->file->get_inode() == origin.inode && get_opener(handle) != lock.opener)
+      origin.other_openers.insert(get_opener(handle));
+  }
+  return origin;
 }
 
 Task<Status> LostLockFence::check_holders(std::vector<pid_t> thread_ids,
                                           std::optional<InodeId> mapped_inode) {
   struct Inspection {
-    std::vector<LockHolders> holders;
+    std::map<HandleId, LockOrigin> origins;
     bool is_fenced = false;
   };
-  std::vector<std::shared_ptr<LostLock>> locks = locks_;
-  std::erase_if(locks, [this](const auto& lock) { return is_reacquired(*lock); });
   const auto inspection = std::make_shared<Inspection>();
-  for (const auto& lock : locks) inspection->holders.push_back(lock->holders);
+  for (const LostLock& lock : locks_) inspection->origins[lock.handle] = describe_origin(lock);
   const auto inspect = [inspection, thread_ids, mapped_inode, device = state_.device] {
     ProcessInspector processes(device);
-    for (LockHolders& holders : inspection->holders) {
-      holders.update_processes(processes);
-      inspection->is_fenced |= mapped_inode && holders.may_map_inode(processes, *mapped_inode);
+    for (auto& [id, origin] : inspection->origins) {
+      const LockHolders holders(processes, origin);
+      inspection->is_fenced |= mapped_inode && holders.may_map_inode(*mapped_inode);
       for (const pid_t thread_id : thread_ids)
-        inspection->is_fenced |= holders.includes_thread(processes, thread_id);
+        inspection->is_fenced |= holders.includes_thread(thread_id);
+      origin.sharing_processes = holders.get_processes();
     }
   };
   const Future<bool> completion =
       state_.kernel.start_work(state_.blocking_inspection_pool, inspect);
   if (!co_await completion.wait_for(kHolderInspectionTimeout))
     co_return make_error(ErrorCode::kSessionExpired);
-  for (size_t index = 0; index < locks.size(); ++index)
-    locks[index]->holders = std::move(inspection->holders[index]);
+  for (const auto& [id, origin] : inspection->origins) {
+    for (const pid_t process_id : origin.sharing_processes) add_sharing_process(id, process_id);
+  }
   co_return inspection->is_fenced ? make_error(ErrorCode::kSessionExpired) : Status();
 }
 

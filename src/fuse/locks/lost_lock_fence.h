@@ -17,10 +17,10 @@ struct SessionFile;
 // checked when their handle has chosen its session.
 [[nodiscard]] bool is_change_request(const char* request);
 
-// A lock can protect any file, and the servers accept every change of a mount's next session. So
-// the mount refuses the changes of the processes that have lost an exclusive lock in an expiry, and
-// of their descendants, until they unlock or close its descriptor. See
-// journal/design/lock-covers-other-files.md.
+// A lock that has ended with its session stays in force on its mount until its holder unlocks it or
+// closes its file. Meanwhile it excludes the mount's other processes, because they share the
+// holder's pages. It can protect any file, and the servers accept every change of the next session,
+// so the mount also refuses the changes of its holders. See journal/design/lost-locks.md.
 class LostLockFence {
  public:
   explicit LostLockFence(MountState& state) : state_(state) {}
@@ -32,28 +32,37 @@ class LostLockFence {
   Task<Status> check_caller(pid_t thread_id);
   // A write-back has no caller, so this checks every process that can have mapped the node.
   Task<Status> check_write_back(KernelNodeId node);
-  // Must precede an unlock or a close of `open`, so that its fence sees the holder's stores.
-  Task<> collect_fenced_stores(const SessionFile& open);
+  // Precedes a request for `lock` in a later session. Returns kLockConflict if a lost lock excludes
+  // it, and kSessionExpired if its own owner has lost some of these bytes.
+  [[nodiscard]] Status check_lock_request(InodeId inode, const FileLock& lock);
+  // Ends the lost locks that `unlock` covers, through whichever descriptor they were taken. It
+  // first discards the holders' stores.
+  Task<> release_locks(InodeId inode, FileLock unlock);
+  // The same for the close of a descriptor, which also precedes the end of a flock.
+  Task<> record_close(HandleId id, LockOwnerId owner, pid_t thread_id);
+  // Finds the holders after an expiry, before they can close the locked files.
+  Task<> identify_holders();
   // Makes the next check search for lost locks again.
   void invalidate_search() { searched_session_ = SessionId(); }
-  // Finds the holders after an expiry, before other processes open the locked files.
-  Task<> identify_holders();
 
  private:
   struct LostLock {
+    HandleId handle;
     std::weak_ptr<SessionFile> open;
-    LockHolders holders;
+    pid_t opener = 0;
+    std::set<pid_t> sharing_processes;
   };
 
   void add_locks_of_ended_sessions();
-  // True while the process holds the same ranges again in the current session.
-  [[nodiscard]] bool is_reacquired(const LostLock& lock) const;
+  void add_sharing_process(HandleId id, pid_t process_id);
+  [[nodiscard]] std::vector<LostLock> list_locks_of_inode(InodeId inode);
+  [[nodiscard]] LockOrigin describe_origin(const LostLock& lock) const;
   Task<Status> check_holders(std::vector<pid_t> thread_ids, std::optional<InodeId> mapped_inode);
 
   MountState& state_;
   // The current session at the last search for lost locks, or SessionId() if there was none.
   SessionId searched_session_;
-  std::vector<std::shared_ptr<LostLock>> locks_;
+  std::vector<LostLock> locks_;
 };
 
 }  // namespace reelfs::fuse

@@ -28,6 +28,8 @@ class OpenFileSynchronizer {
   // locked file does not wait for it, so the close of a collected file must.
   Task<> wait_for_collections();
 
+  void transfer_state(auto& archive);
+
  private:
   Task<> refresh_file(HandleId id);
   // Returns the file that has seen them, or nullptr if the read fails or exceeds its timeout.

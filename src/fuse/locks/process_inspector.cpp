@@ -11,7 +11,6 @@
 #include <filesystem>
 #include <fstream>
 #include <optional>
-#include <utility>
 
 #include "fuse/caller/process_status.h"
 
@@ -65,31 +64,17 @@ const ProcessFiles& ProcessInspector::read_files(pid_t process_id) {
   return files;
 }
 
-bool ProcessInspector::is_open_without_lease(pid_t process_id, int descriptor,
-                                             InodeId inode) const {
+std::optional<bool> ProcessInspector::has_lease(pid_t process_id, int descriptor,
+                                                InodeId inode) const {
   const std::string path = fmt::format("/proc/{}/fd/{}", process_id, descriptor);
   const std::optional<DescriptorTarget> target = read_descriptor_target(path);
-  if (!target || target->device != device_ || !is_read_write_descriptor(path)) return false;
+  if (!target || target->device != device_ || target->inode != inode ||
+      !is_read_write_descriptor(path))
+    return std::nullopt;
   std::string description;
   std::getline(std::ifstream(fmt::format("/proc/{}/fdinfo/{}", process_id, descriptor)),
                description, '\0');
-  return absl::StrContains(description, fmt::format("\nino:\t{}\n", inode.value)) &&
-         !absl::StrContains(description, " LEASE ");
-}
-
-std::set<pid_t> ProcessInspector::list_processes_with_file(InodeId inode) {
-  if (!std::exchange(has_read_all_files_, true)) {
-    for (const auto& path : list_directory_paths("/proc")) {
-      pid_t process_id = 0;
-      if (absl::SimpleAtoi(path.filename().string(), &process_id) && process_id != getpid())
-        read_files(process_id);
-    }
-  }
-  std::set<pid_t> process_ids;
-  for (const auto& [process_id, files] : files_) {
-    if (files.inodes.contains(inode)) process_ids.insert(process_id);
-  }
-  return process_ids;
+  return absl::StrContains(description, " LEASE ");
 }
 
 const std::vector<pid_t>& ProcessInspector::read_ancestry(pid_t thread_id) {

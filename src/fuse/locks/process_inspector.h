@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -26,16 +27,14 @@ class ProcessInspector {
   explicit ProcessInspector(dev_t device) : device_(device) {}
 
   const ProcessFiles& read_files(pid_t process_id);
-  // True if `descriptor` of the process is known to be open on `inode` with O_RDWR and no lease.
-  [[nodiscard]] bool is_open_without_lease(pid_t process_id, int descriptor, InodeId inode) const;
-  // Omits the daemon.
-  std::set<pid_t> list_processes_with_file(InodeId inode);
+  // Returns nothing unless `descriptor` of the process is open on `inode` with O_RDWR.
+  [[nodiscard]] std::optional<bool> has_lease(pid_t process_id, int descriptor,
+                                              InodeId inode) const;
   // Returns the process of the thread and its ancestors, or nothing if /proc does not show it.
   const std::vector<pid_t>& read_ancestry(pid_t thread_id);
 
  private:
   dev_t device_;
-  bool has_read_all_files_ = false;
   std::map<pid_t, ProcessFiles> files_;
   std::map<pid_t, std::vector<pid_t>> ancestries_;
 };

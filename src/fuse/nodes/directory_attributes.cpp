@@ -17,10 +17,6 @@ constexpr Duration kMaximumCheckInterval = 2s;
 // Bounds the time for which a relocation holds the kernel's rename mutex during an outage.
 constexpr Duration kRelocationReadTimeout = 500ms;
 
-Task<> lease_attributes(std::shared_ptr<client::Session> session, InodeId inode) {
-  static_cast<void>(co_await session->get_attributes(inode));
-}
-
 // Requests the lease with exponential backoff, because a changing directory loses it.
 void record_permission_check(Request& request, KernelDirectory& directory, const SystemCall& call) {
   const TimePoint now = get_loop().get_time();
@@ -57,6 +53,10 @@ bool is_check_for_new_entry(Request& request, KernelNodeId id, const SystemCall&
 
 }  // namespace
 
+Task<> lease_attributes(std::shared_ptr<client::Session> session, InodeId inode) {
+  static_cast<void>(co_await session->get_attributes(inode));
+}
+
 Task<Result<Attributes>> read_directory_permissions(Request& request, KernelNodeId node) {
   Attributes attributes = request.get_state().nodes.get_directory(node).attributes;
   CO_ASSIGN_OR_RETURN(const Permissions permissions,
@@ -72,7 +72,7 @@ std::optional<Attributes> find_root_attributes_for_daemon(Request& request, Kern
       state.relocator.is_walking_thread(thread_id))
     return std::nullopt;
   // Older permissions would undo a refresh of PermissionRefresher.
-  const auto permissions = state.nodes.get_node(node).permissions.get_last_permissions();
+  const auto& permissions = state.nodes.get_node(node).permissions.get_last_permissions();
   if (!permissions || !check_access(request.read_credentials(), *permissions, FileType::kDirectory,
                                     kAccessExecute)) {
     return std::nullopt;
@@ -110,6 +110,11 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
     request.record_hidden_reference(
         node, call.is_chdir() ? WatchKind::kWorkingDirectory : WatchKind::kOtherReference);
   }
+  if (call.creates_exclusively()) {
+    const KernelStack stack(read_kernel_stack(thread_id));
+    if (stack.is_permission_check() && !stack.is_path_walk())
+      lookups.record_create_check(thread_id, node);
+  }
   if (const auto permissions = lookups.take_rename_permissions(thread_id, call, inode)) {
     set_permissions(known_attributes, *permissions);
     co_return known_attributes;
@@ -136,7 +141,10 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
   if (is_check_for_new_entry(request, node, call)) co_return make_error(ErrorCode::kNotFound);
   known_attributes.link_count = 0;
   attributes = known_attributes;
-  if (needs_only_permissions) attributes->mode |= S_IWUSR | S_IWGRP | S_IWOTH;
+  if (needs_only_permissions) {
+    attributes->mode |= S_IWUSR | S_IWGRP | S_IWOTH;
+    for (AclEntry& entry : attributes->acls.masked_entries) entry.rights |= kAccessWrite;
+  }
   co_return attributes;
 }
 

@@ -8,6 +8,9 @@
 
 namespace reelfs::fuse {
 
+// Reads the attributes of `inode` in order to lease them.
+Task<> lease_attributes(std::shared_ptr<client::Session> session, InodeId inode);
+
 // Returns the current permissions of the directory `node`, with the last known other attributes.
 Task<Result<Attributes>> read_directory_permissions(Request& request, KernelNodeId node);
 

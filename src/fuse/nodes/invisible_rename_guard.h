@@ -29,6 +29,8 @@ class InvisibleRenameGuard {
   // Precedes an open. An alias has its own page cache, so this makes the kernel repeat the lookup.
   static Task<Status> refuse_alias(const Request& request, KernelNodeId node);
 
+  void transfer_state(auto& archive);
+
  private:
   struct FoundName {
     KernelName name;

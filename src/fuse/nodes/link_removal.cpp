@@ -4,11 +4,6 @@
 
 namespace reelfs::fuse {
 
-struct HeldInode {
-  std::shared_ptr<client::Session> session;
-  std::shared_ptr<client::OpenInode> inode;
-};
-
 namespace {
 
 Task<> count_link_removal(MountState& state, KernelNodeId id) {

@@ -11,6 +11,11 @@
 
 namespace reelfs::fuse {
 
+struct HeldInode {
+  std::shared_ptr<client::Session> session;
+  std::shared_ptr<client::OpenInode> inode;
+};
+
 // Runs `removal`, which removes a link of `inode`. If that is open, the kernel ignores its
 // attributes until the caller of `request` has released its inode lock.
 Task<Status> run_link_removal(Request& request, InodeId inode, Task<Status> removal);

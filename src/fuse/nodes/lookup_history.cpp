@@ -2,10 +2,9 @@
 
 #include <linux/fuse.h>
 
-#include <cstring>
-
 #include "fuse/caller/calling_thread.h"
 #include "fuse/caller/kernel_stack.h"
+#include "fuse/kernel/kernel_request.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -21,33 +20,59 @@ void RecentLookups::add_lookup(Lookup lookup) {
 }
 
 ResolvedName RecentLookups::resolve_name(KernelName name) const {
-  for (const Lookup* lookup : {&last, &previous}) {
-    if (lookup->name != name) continue;
-    const bool has_node =
-        lookup->directory_reply.value_or(DirectoryReply::kRetry) != DirectoryReply::kRetry;
-    return {std::move(name), has_node ? lookup->inode : InodeId()};
-  }
-  return {std::move(name)};
+  const Lookup* lookup = find_lookup(name);
+  if (lookup == nullptr) return {std::move(name)};
+  const bool has_node =
+      lookup->directory_reply.value_or(DirectoryReply::kRetry) != DirectoryReply::kRetry;
+  return {std::move(name), has_node ? lookup->inode : InodeId()};
 }
 
 void LookupHistory::ThreadState::add_lookup(RecentLookups::Lookup lookup) {
-  if (names_since_getattr == 0 || lookups.last.name != lookup.name) ++names_since_getattr;
-  lookup.is_second_name = names_since_getattr > 1;
+  if (consecutive_name_count == 0 || lookups.last.name != lookup.name) ++consecutive_name_count;
+  lookup.is_second_name = consecutive_name_count > 1;
+  lookup.time = read_kernel_time();
+  lookup.is_in_retry = retry.has_value();
   lookups.add_lookup(std::move(lookup));
+}
+
+void LookupHistory::ThreadState::begin_walk_step() {
+  consecutive_name_count = 0;
+  lookups.last.precedes_walk = true;
+}
+
+bool LookupHistory::may_equal_cached_source(const KernelName& name, InodeId inode,
+                                            bool is_revalidation) {
+  const std::optional<KernelNodeId> id = nodes_.find_inode(inode);
+  if (!id) return false;
+  const KernelNode& node = nodes_.get_node(*id);
+  if (!node.has_had_entry_timeout) return false;
+  // A directory has one dentry. reply_with_directory never moves that from a locked parent.
+  if (node.directory) return !is_revalidation && !nodes_.needs_move(inode, name.parent);
+  return node.may_have_other_dentry || node.last_file_name != name;
 }
 
 Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
                                         const Attributes& attributes) {
   const bool is_directory = attributes.type == FileType::kDirectory;
+  const SystemCall call = co_await obtain_system_call(thread_id);
+  const bool may_be_rename = call.is_known() && (call.is_rename() || !call.is_decoded());
+  const KernelStack stack(may_be_rename ? co_await read_sleeping_stack(thread_id) : "");
+  const bool is_rename_name = stack.is_in_rename() && !stack.is_path_walk();
   ThreadState& thread = obtain_thread(thread_id);
-  const bool follows_lookup = thread.names_since_getattr > 0;
-  thread.add_lookup({name, attributes.inode});
-  if (is_directory && thread.system_call && thread.system_call->is_rename()) {
-    thread.rename_call = *thread.system_call;
+  if (is_rename_name ? !thread.lookups.last.is_rename_name
+                     : stack.is_known() || (call.is_decoded() && !call.is_rename())) {
+    thread.begin_walk_step();
+  }
+  const bool follows_lookup = thread.consecutive_name_count > 0;
+  thread.add_lookup({.name = name, .inode = attributes.inode, .is_rename_name = is_rename_name});
+  if (is_directory && call.is_rename() && !stack.is_path_walk()) {
+    thread.rename_call = call;
     thread.lookups.last.permissions = get_permissions(attributes);
   }
-  const bool repeats_inode = thread.lookups.previous.inode == attributes.inode &&
-                             !thread.lookups.previous.precedes_getattr;
+  if (is_rename_name && may_equal_cached_source(name, attributes.inode, stack.is_revalidation()))
+    co_return true;
+  const bool repeats_inode =
+      thread.lookups.previous.inode == attributes.inode && !thread.lookups.previous.precedes_walk;
   std::optional<SystemCall> retried_call;
   // The destination of a rename onto itself repeats a name, and so does the walk of a stale dentry.
   bool may_be_intermediate = false;
@@ -63,10 +88,7 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
   if (!may_repeat_source && !retried_call) co_return false;
   // All threads outside the mount's PID namespace have the id 0, so their order shows nothing.
   const bool is_second_name = thread.lookups.last.is_second_name && thread_id != 0;
-  const SystemCall call(co_await read_system_call(thread_id));
-  if (may_be_intermediate &&
-      !KernelStack(call.is_known() ? read_kernel_stack(thread_id) : "").is_lookup_outside_walk())
-    co_return false;
+  if (may_be_intermediate && !stack.is_lookup_outside_walk()) co_return false;
   const bool is_rename = call.is_decoded() ? call.is_rename() : is_second_name;
   co_return call == retried_call || (may_repeat_source && is_rename);
 }
@@ -89,11 +111,33 @@ std::optional<RecentLookups::Lookup> LookupHistory::take_directory_lookup(pid_t 
   return thread->lookups.last;
 }
 
-RecentLookups LookupHistory::take_lookups(pid_t thread_id) {
-  RecentLookups lookups = std::exchange(obtain_thread(thread_id).lookups, {});
+std::optional<RecentLookups> LookupHistory::take_lookups(
+    pid_t thread_id, std::initializer_list<const KernelName*> names) {
+  const RecentLookups lookups = std::exchange(obtain_thread(thread_id).lookups, {});
+  RecentLookups found;
   // All threads outside the mount's PID namespace have the id 0.
-  if (thread_id == 0) return {};
-  return lookups;
+  if (thread_id == 0) return found;
+  for (const KernelName* name : names) {
+    const RecentLookups::Lookup* lookup = lookups.find_lookup(*name);
+    const FillHistory::Entry* fill = fills_.find_entry(*name);
+    const KernelNode* node = fill != nullptr ? nodes_.find_node(fill->node) : nullptr;
+    const KernelTime lookup_time = lookup != nullptr ? lookup->time : KernelTime::min();
+    if (fill == nullptr || fill->start_time < lookup_time) {
+      if (lookup != nullptr) found.add_lookup(*lookup);
+    } else if (fill->confirmed_start_time > lookup_time) {
+      // The lookup belongs to an earlier call, or has found the same node.
+      if (node == nullptr) continue;
+      found.add_lookup({*name, node->inode});
+      if (node->directory) found.last.directory_reply = DirectoryReply::kNodeInPlace;
+    } else if (lookup != nullptr &&
+               (lookup->is_in_retry || (node != nullptr && lookup->inode == node->inode &&
+                                        lookup->directory_reply == DirectoryReply::kNodeInPlace))) {
+      found.add_lookup(*lookup);
+    } else {
+      return std::nullopt;
+    }
+  }
+  return found;
 }
 
 Task<> LookupHistory::begin_retry(pid_t thread_id, std::string name) {
@@ -101,17 +145,20 @@ Task<> LookupHistory::begin_retry(pid_t thread_id, std::string name) {
   obtain_thread(thread_id).retry = Retry{std::move(name), std::move(call)};
 }
 
-Task<> LookupHistory::begin_create_retry(pid_t thread_id, KernelName name, Attributes attributes) {
+Task<> LookupHistory::begin_create_retry(pid_t thread_id, KernelName name, Attributes attributes,
+                                         KernelTime end_time) {
   co_await begin_retry(thread_id, "");
   Retry& retry = *obtain_thread(thread_id).retry;
   if (retry.system_call.is_decoded())
-    retry.conflict = std::make_unique<CreateConflict>(std::move(name), attributes);
+    retry.conflict = std::make_unique<CreateConflict>(std::move(name), attributes, end_time);
 }
 
 std::optional<Attributes> LookupHistory::find_create_conflict(pid_t thread_id,
                                                               const KernelName& name) {
   const std::optional<Retry>& retry = obtain_thread(thread_id).retry;
-  if (!retry || !retry->conflict || retry->conflict->name != name) return std::nullopt;
+  if (!retry || !retry->conflict || retry->conflict->name != name ||
+      read_kernel_time() >= retry->conflict->end_time)
+    return std::nullopt;
   return retry->conflict->attributes;
 }
 
@@ -126,7 +173,13 @@ void LookupHistory::record_retry(pid_t thread_id, SystemCall call,
   const bool is_rmdir = call.is_removal() && call.may_delete_directory();
   obtain_thread(thread_id).retry =
       Retry{is_rmdir ? lookup.name.name : "", std::move(call),
-            lookup.ends_call ? std::optional(lookup.name) : std::nullopt};
+            lookup.ends_call ? std::optional(lookup.name) : std::nullopt, lookup.inode};
+}
+
+InodeId LookupHistory::take_moved_directory(pid_t thread_id) {
+  ThreadState* thread = find_thread(thread_id);
+  return thread != nullptr && thread->retry ? std::exchange(thread->retry->moved_directory, {})
+                                            : InodeId();
 }
 
 void LookupHistory::end_retry_at(pid_t thread_id, const KernelName& name) {
@@ -142,7 +195,9 @@ bool LookupHistory::is_retried_call(pid_t thread_id, const SystemCall& call) {
 InodeId LookupHistory::find_rename_source(pid_t thread_id, const KernelName& destination) {
   const ThreadState& thread = obtain_thread(thread_id);
   const RecentLookups::Lookup& last = thread.lookups.last;
-  return thread.names_since_getattr > 0 && last.name != destination ? last.inode : InodeId();
+  const bool is_source = thread.continues_call && thread.consecutive_name_count > 0 &&
+                         last.is_rename_name && last.name != destination;
+  return is_source ? last.inode : InodeId();
 }
 
 std::optional<Permissions> LookupHistory::take_rename_permissions(pid_t thread_id,
@@ -167,27 +222,31 @@ Task<SystemCall> LookupHistory::obtain_system_call(pid_t thread_id) {
 }
 
 void LookupHistory::record_request(const char* request) {
-  fuse_in_header header = {};
-  std::memcpy(&header, request, sizeof(header));
+  const fuse_in_header header = parse_request_header(request);
   ThreadState* thread = find_thread(static_cast<pid_t>(header.pid));
   // Auditing and security modules read extended attributes during a walk.
   if (thread == nullptr || header.opcode == FUSE_READLINK || header.opcode == FUSE_GETXATTR) return;
-  const auto last_getattr_node = std::exchange(thread->last_getattr_node, std::nullopt);
-  thread->has_repeated_getattr = last_getattr_node == KernelNodeId(header.nodeid) &&
-                                 (header.opcode == FUSE_GETATTR || thread->has_repeated_getattr);
-  if (header.opcode == FUSE_LOOKUP) return;
-  thread->names_since_getattr = 0;
+  const KernelNodeId node(header.nodeid);
+  const KernelTime previous_time = std::exchange(thread->last_request_time, read_kernel_time());
+  const bool is_lookup = header.opcode == FUSE_LOOKUP;
+  // The lookup of a file handle can have any node id.
+  const KernelDirectory* parent = is_lookup ? nodes_.find_directory_state(node) : nullptr;
+  thread->continues_call = parent != nullptr && parent->attribute_timeout_end < previous_time;
+  if (thread->continues_call) return;
   thread->system_call.reset();
   thread->missing_name.reset();
+  thread->checked_directory.reset();
+  if (is_lookup) {
+    thread->lookups.last.permissions.reset();
+    thread->lookups.previous.permissions.reset();
+    return;
+  }
+  thread->begin_walk_step();
   if (header.opcode != FUSE_GETATTR) {
     thread->retry.reset();
     thread->has_directory_lookup = false;
-    return;
-  }
-  thread->last_getattr_node = KernelNodeId(header.nodeid);
-  thread->lookups.last.precedes_getattr = true;
-  if (thread->retry && thread->retry->conflict &&
-      !thread->retry->conflict->record_getattr(*thread->last_getattr_node)) {
+  } else if (thread->retry && thread->retry->conflict &&
+             !thread->retry->conflict->record_getattr(node)) {
     thread->retry->conflict.reset();
   }
 }

@@ -6,6 +6,10 @@
 //   deleted another one. Every later call in that directory then fails with ENOENT.
 // - After a rename it moves the directory that it found, although the cluster may have moved
 //   another one. NodeTable must record the kernel's move.
+//
+// A request does not identify its system call. Each step of a path walk begins with a getattr, but
+// only in a directory without an attribute timeout. So a lookup is known to continue the call of
+// the thread's previous request only if its directory has had no such timeout since that request.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -16,6 +20,7 @@
 #include <string>
 
 #include "fuse/caller/system_call.h"
+#include "fuse/nodes/fill_history.h"
 #include "fuse/nodes/node_table.h"
 #include "protocol/permissions.h"
 #include "runtime/task.h"
@@ -33,39 +38,54 @@ struct RecentLookups {
     InodeId inode;
     // Nothing for other types and for aliases.
     std::optional<DirectoryReply> directory_reply;
+    KernelTime time;
+    // The kernel stack has shown that it is the last component of a path of a rename.
+    bool is_rename_name = false;
+    // The kernel may have been repeating the call after ESTALE, and then uses no entry timeout.
+    bool is_in_retry = false;
     // It directly follows a lookup of another name, as that of a rename's destination does.
     bool is_second_name = false;
-    // A getattr has followed it, so it is not the source of a rename that lacks its destination.
-    bool precedes_getattr = false;
+    // A step of a walk has followed it, so it is not the source of a rename that is incomplete.
+    bool precedes_walk = false;
     // True if it was answered with kRetry and is known to be the last of its system call.
     bool ends_call = false;
     // Of a directory, until take_rename_permissions.
     std::optional<Permissions> permissions;
     // The error that kRefusedNode has deferred.
     ErrorCode refusal = ErrorCode::kAccessDenied;
+
+    void transfer_state(auto& archive);
   };
 
   void add_lookup(Lookup lookup);
+  [[nodiscard]] const Lookup* find_lookup(const KernelName& name) const {
+    if (last.name == name) return &last;
+    return previous.name == name ? &previous : nullptr;
+  }
   // Returns `name` with the result of its lookup.
   [[nodiscard]] ResolvedName resolve_name(KernelName name) const;
   // Returns what the lookup of `name` has found, or InodeId().
   [[nodiscard]] InodeId find_inode(const KernelName& name) const {
-    if (last.name == name) return last.inode;
-    return previous.name == name ? previous.inode : InodeId();
+    const Lookup* lookup = find_lookup(name);
+    return lookup != nullptr ? lookup->inode : InodeId();
   }
 
   Lookup last;
   Lookup previous;
+
+  void transfer_state(auto& archive);
 };
 
 class LookupHistory {
  public:
+  LookupHistory(NodeTable& nodes, const FillHistory& fills) : nodes_(nodes), fills_(fills) {}
+
   // The cluster has answered the thread's current lookup with kNotFound.
   void record_miss(pid_t thread_id, const KernelName& name) {
     obtain_thread(thread_id).missing_name = name;
   }
   // True if `name` was missing earlier in the same system call. The kernel repeats the lookup after
-  // it has dropped a dentry, and every path walk begins with a getattr.
+  // it has dropped a dentry.
   [[nodiscard]] bool repeats_miss(pid_t thread_id, const KernelName& name) {
     return obtain_thread(thread_id).missing_name == name;
   }
@@ -73,6 +93,12 @@ class LookupHistory {
   Task<bool> record_lookup(pid_t thread_id, const KernelName& name, const Attributes& attributes);
   void record_failed_lookup(pid_t thread_id, const KernelName& name) {
     obtain_thread(thread_id).add_lookup({name});
+  }
+  // The lookup has failed with an error that says nothing about the name, and has ended the call.
+  void forget_lookups(pid_t thread_id) { obtain_thread(thread_id).lookups = {}; }
+  // True if the thread's last lookup is known to hold the locks of a rename.
+  [[nodiscard]] bool has_found_rename_name(pid_t thread_id) {
+    return obtain_thread(thread_id).lookups.last.is_rename_name;
   }
   [[nodiscard]] KernelNodeId get_last_parent(pid_t thread_id) {
     return obtain_thread(thread_id).lookups.last.name.parent;
@@ -87,29 +113,40 @@ class LookupHistory {
   void record_refusal(pid_t thread_id, ErrorCode code);
   // Returns that lookup once.
   std::optional<RecentLookups::Lookup> take_directory_lookup(pid_t thread_id);
-  // Returns the lookups that preceded the thread's rename or removal, and forgets them.
-  RecentLookups take_lookups(pid_t thread_id);
+  // Returns what the thread's rename or removal has found under `names`, by lookups or in the
+  // kernel's cache, and forgets its lookups. Returns nothing if a running fill makes that
+  // ambiguous.
+  std::optional<RecentLookups> take_lookups(pid_t thread_id,
+                                            std::initializer_list<const KernelName*> names);
   // Must precede an ESTALE, after which the kernel repeats the system call once. That attempt finds
   // an alias under `name`, so it needs no condition. Its parent directory may be another one.
   Task<> begin_retry(pid_t thread_id, std::string name);
-  // Like begin_retry, for a create that has found a symbolic link or a special file at `name`.
-  Task<> begin_create_retry(pid_t thread_id, KernelName name, Attributes attributes);
+  // Like begin_retry, for a create that has found a symbolic link or a special file at `name`. No
+  // directory may have an attribute timeout from now until `end_time`.
+  Task<> begin_create_retry(pid_t thread_id, KernelName name, Attributes attributes,
+                            KernelTime end_time);
   // Returns that entry during the repeated attempt. It has existed during the call, and another
   // create could fail with a second ESTALE.
   std::optional<Attributes> find_create_conflict(pid_t thread_id, const KernelName& name);
   // Like begin_retry, for a `call` that the kernel is repeating after the ESTALE of `lookup`.
   void record_retry(pid_t thread_id, SystemCall call, const RecentLookups::Lookup& lookup);
+  // Returns the directory of that lookup once, during the repeated call, and otherwise InodeId().
+  InodeId take_moved_directory(pid_t thread_id);
   // Called when the thread has found a directory at `name`. If that has ended the repeated call,
   // the next one is a first attempt, even with the same arguments.
   void end_retry_at(pid_t thread_id, const KernelName& name);
   // True if another ESTALE could reach the program.
   [[nodiscard]] bool is_retried_call(pid_t thread_id, const SystemCall& call);
-  // True if two getattrs of one node have directly preceded the thread's current lookup.
-  [[nodiscard]] bool follows_repeated_getattr(pid_t thread_id) {
-    return obtain_thread(thread_id).has_repeated_getattr;
+  // The thread's current getattr checks its right to create a file in the directory `id`.
+  void record_create_check(pid_t thread_id, KernelNodeId id) {
+    obtain_thread(thread_id).checked_directory = id;
   }
-  // Returns what the thread has found by a lookup of another name than `destination`, if no getattr
-  // has followed that. Otherwise it returns InodeId().
+  // True if that check has directly preceded the thread's current lookup in `id`.
+  [[nodiscard]] bool follows_create_check(pid_t thread_id, KernelNodeId id) {
+    return obtain_thread(thread_id).checked_directory == id;
+  }
+  // Returns what the thread's current rename is known to have found by a lookup of another name
+  // than `destination`, or InodeId().
   [[nodiscard]] InodeId find_rename_source(pid_t thread_id, const KernelName& destination);
   // If `call` is a rename that has found the directory `inode` under one of its two names, returns
   // the permissions of that lookup, once. Later ones could be from after the directory has left.
@@ -120,6 +157,8 @@ class LookupHistory {
   // Ends the caller's retry, unless the kernel's `request` can be part of a path walk.
   void record_request(const char* request);
 
+  void transfer_state(auto& archive);
+
  private:
   struct CreateConflict {
     // Returns false if a getattr of `node` may belong to a later call, which starts at the same
@@ -128,18 +167,25 @@ class LookupHistory {
 
     KernelName name;
     Attributes attributes;
+    KernelTime end_time;
     KernelNodeId start_node;
     int start_getattr_count = 0;
+
+    void transfer_state(auto& archive);
   };
   struct Retry {
     std::string name;
     // The kernel can end the attempt without a request, so a later call must be recognized.
     SystemCall system_call;
     std::optional<KernelName> last_component;
+    InodeId moved_directory;
     std::unique_ptr<CreateConflict> conflict;
+
+    void transfer_state(auto& archive);
   };
   struct ThreadState {
     void add_lookup(RecentLookups::Lookup lookup);
+    void begin_walk_step();
 
     RecentLookups lookups;
     std::optional<KernelName> missing_name;
@@ -148,17 +194,27 @@ class LookupHistory {
     // The last rename that has found a directory.
     SystemCall rename_call;
     bool has_directory_lookup = false;
-    // The node of the thread's last request, if that was a getattr.
-    std::optional<KernelNodeId> last_getattr_node;
-    bool has_repeated_getattr = false;
-    // Each step of a path walk begins with a getattr, so only a rename looks up two names in a row.
-    uint32_t names_since_getattr = 0;
+    KernelTime last_request_time = KernelTime::min();
+    // The current request is a lookup that is known to belong to the call of the previous one.
+    bool continues_call = false;
+    std::optional<KernelNodeId> checked_directory;
+    // The names since the last step of a path walk. Only a rename has two.
+    uint32_t consecutive_name_count = 0;
+
+    void transfer_state(auto& archive);
   };
+
+  // True if the kernel may have taken the source of a rename from its cache, and would find the
+  // same node at `name`.
+  [[nodiscard]] bool may_equal_cached_source(const KernelName& name, InodeId inode,
+                                             bool is_revalidation);
 
   // The results are valid until the next call of obtain_thread.
   ThreadState* find_thread(pid_t thread_id);
   ThreadState& obtain_thread(pid_t thread_id);
 
+  NodeTable& nodes_;
+  const FillHistory& fills_;
   // Two generations bound the memory that exited threads occupy.
   absl::flat_hash_map<pid_t, ThreadState> current_threads_;
   absl::flat_hash_map<pid_t, ThreadState> older_threads_;

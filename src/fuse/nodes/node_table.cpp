@@ -204,6 +204,14 @@ void NodeTable::record_dentry_location(KernelNodeId id, const KernelName& name) 
   directories_by_name_[name] = id;
 }
 
+void NodeTable::add_possible_location(KernelNodeId id, const KernelName& name) {
+  KernelDirectory& directory = get_directory(id);
+  if (directory.location.parent == name.parent) return;
+  directory.version = directory.version.get_next();
+  if (std::ranges::count(directory.former_locations, name) == 0)
+    directory.former_locations.push_back(name);
+}
+
 void NodeTable::begin_rename(KernelNodeId id) {
   ++get_node(id).lookup_count;
   ++get_directory(id).pending_rename_count;
@@ -304,6 +312,7 @@ std::optional<KernelNodeId> NodeTable::find_resolved_node(const ResolvedName& en
 
 void NodeTable::set_location(KernelNodeId id, const KernelName& name, bool has_kernel_moved) {
   KernelDirectory& directory = get_directory(id);
+  if (on_move_ && directory.location != name) on_move_(id);
   const bool changes_parent = directory.location.parent != name.parent;
   if (changes_parent && !has_kernel_moved) {
     directory.former_locations.push_back(directory.location);

@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/stat.h>
 
+#include <chrono>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -21,6 +23,13 @@ namespace reelfs::fuse {
 // The kernel's name for one of its inodes, called a node id in FUSE.
 using KernelNodeId = StrongId<struct KernelNodeIdTag, uint64_t>;
 inline constexpr KernelNodeId kRootNode{1};
+// The kernel's id of kRootNode with BoundRoot. The ids of aliases follow it, because the top bit of
+// an inode number is set only in a snapshot.
+inline constexpr KernelNodeId kBoundRootNode{uint64_t{1} << 63};
+
+// A reading of the clock that the kernel's timeouts follow. It stops during a suspend.
+using KernelTime = std::chrono::steady_clock::time_point;
+inline KernelTime read_kernel_time() { return std::chrono::steady_clock::now(); }
 
 // When an inode was last seen to have a link; see client::OpenOptions::round_count_before_lookup.
 struct LinkObservation {
@@ -94,6 +103,12 @@ struct KernelDirectory {
   InodeId final_parent;
   // The last ones that the kernel was told.
   Attributes attributes;
+  // The last ones that got a timeout, or null.
+  std::unique_ptr<Attributes> filled_attributes;
+  // Every permission check after this time sends a getattr. It is the maximum during a fill.
+  KernelTime attribute_timeout_end = KernelTime::min();
+  // See require_getattr.
+  uint32_t required_getattr_count = 0;
   // The current series of getattrs for permission checks; see directory_attributes.h.
   uint64_t permission_check_count = 0;
   TimePoint permission_check_time;
@@ -101,9 +116,14 @@ struct KernelDirectory {
   uint64_t getattr_count = 0;
   // A walk that enters a mount point sends no request for it.
   bool may_be_mount_point = false;
+  // A thread may yet apply the reply to a lookup of a former name. That moves the dentry together
+  // with its entry timeout. Such a thread holds a shared lock of the parent.
+  bool may_have_unapplied_lookup = false;
   uint32_t handle_count = 0;
   // See ReadDirectoryRequest. Only a mount whose root is squashed obtains it.
   Capability listing_capability;
+
+  void transfer_state(auto& archive);
 };
 
 struct HeldInode;
@@ -112,6 +132,9 @@ struct KernelNode {
   // Requires a directory.
   [[nodiscard]] bool may_be_directory_in_use() const {
     return may_have_hidden_reference || directory->handle_count > 0;
+  }
+  [[nodiscard]] const KernelName& get_last_name() const {
+    return directory ? directory->location : last_file_name;
   }
 
   InodeId inode;
@@ -125,6 +148,9 @@ struct KernelNode {
   bool may_have_hidden_reference = false;
   // Its snapshot was deleted, and `inode` now belongs to another.
   bool has_reused_tag = false;
+  bool has_had_entry_timeout = false;
+  // It had one below a directory that not everyone may search; see ancestor_check.h.
+  bool has_had_private_entry_timeout = false;
   // Unused for a directory.
   KernelName last_file_name;
   // It has had several links, or a lookup has found it outside the parent of last_file_name.
@@ -145,6 +171,8 @@ struct KernelNode {
   PageCacheState page_cache;
   KernelFileSize file_size;
   KernelPermissions permissions;
+
+  void transfer_state(auto& archive);
 };
 
 // The inodes that the kernel knows. Each has one node, apart from aliases: nodes that stand in for
@@ -154,7 +182,12 @@ struct KernelNode {
 // A task that keeps state of a node while no request or handle refers to that needs a NodePin.
 class NodeTable {
  public:
+  using MoveHandler = std::function<void(KernelNodeId)>;
+
   NodeTable();
+
+  // `handler` precedes each change of a directory's location, and must not add or move nodes.
+  void set_move_handler(MoveHandler handler) { on_move_ = std::move(handler); }
 
   // Counts one reply that tells the kernel that `name` refers to `inode`.
   KernelNodeId add_lookup(const KernelName& name, const Attributes& attributes);
@@ -193,6 +226,8 @@ class NodeTable {
   void confirm_location(KernelNodeId id, LocationVersion version);
   // Records that the kernel has the node at `name`, which can be older than its location.
   void record_dentry_location(KernelNodeId id, const KernelName& name);
+  // Records that the kernel may have moved the node to `name`, even after a running relocation.
+  void add_possible_location(KernelNodeId id, const KernelName& name);
   // The kernel moves the dentry of `id` between these two calls, after the reply to a rename.
   void begin_rename(KernelNodeId id);
   void finish_rename(KernelNodeId id);
@@ -222,6 +257,8 @@ class NodeTable {
   [[nodiscard]] std::vector<InodeId> list_inodes() const;
   [[nodiscard]] size_t get_node_count() const { return nodes_.size(); }
 
+  void transfer_state(auto& archive);
+
  private:
   KernelNodeId add_node(KernelNodeId id, const KernelName& name, const Attributes& attributes);
   [[nodiscard]] std::optional<KernelNodeId> find_resolved_node(const ResolvedName& entry) const;
@@ -234,9 +271,9 @@ class NodeTable {
   absl::flat_hash_map<InodeId, KernelNodeId> ids_by_inode_;
   absl::flat_hash_map<KernelName, KernelNodeId> directories_by_name_;
   absl::flat_hash_map<KernelName, KernelNodeId> directories_by_previous_name_;
-  // The top bit of an inode number is set only in a snapshot.
-  KernelNodeId last_alias_id_{uint64_t{1} << 63};
+  KernelNodeId last_alias_id_ = kBoundRootNode;
   RenameCount rename_count_;
+  MoveHandler on_move_;
 };
 
 // Keeps a node in the table, as if the kernel's message that it has forgotten the node were late.

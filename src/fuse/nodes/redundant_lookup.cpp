@@ -1,16 +1,19 @@
 #include "fuse/nodes/redundant_lookup.h"
 
 #include "fuse/caller/kernel_stack.h"
+#include "fuse/permissions/cached_lookup.h"
 #include "protocol/permissions.h"
 #include "topology/snapshots.h"
 
 namespace reelfs::fuse {
 namespace {
 
+constexpr Duration kCreateRetryTimeout = 1s;
+
 // If the kernel refuses the create, only the lookup can give EEXIST.
 Task<bool> may_create_entry(Request& request, KernelNodeId directory) {
   // On a read-only mount the kernel omits its second check, for write permission.
-  if (!request.get_state().lookups.follows_repeated_getattr(request.get_thread_id()))
+  if (!request.get_state().lookups.follows_create_check(request.get_thread_id(), directory))
     co_return false;
   const Result<Permissions> permissions =
       co_await request.get_session()->get_directory_permissions(request.get_inode(directory));
@@ -52,8 +55,7 @@ Task<Result<Attributes>> resolve_lookup(Request& request, const KernelName& name
   LookupHistory& lookups = request.get_state().lookups;
   if (const auto conflict = lookups.find_create_conflict(request.get_thread_id(), name))
     co_return *conflict;
-  auto reply = session.find_entry_without_groups(request.get_primary_credentials(),
-                                                 request.get_entry(name), kDetail);
+  auto reply = find_cached_entry(request, name, kDetail);
   if (!reply) CO_RETURN_IF_ERROR(co_await request.load_groups());
   if (!reply && (lookups.repeats_miss(request.get_thread_id(), name) ||
                  co_await is_lookup_redundant(request, name))) {
@@ -76,7 +78,10 @@ Task<bool> try_begin_create_retry(Request& request, const KernelName& name) {
       request.read_credentials(), request.get_entry(name));
   if (!found) co_return !has_error(found, ErrorCode::kNotFound);
   if (found->type == FileType::kRegular || found->type == FileType::kDirectory) co_return false;
-  co_await request.get_state().lookups.begin_create_retry(request.get_thread_id(), name, *found);
+  MountState& state = request.get_state();
+  const KernelTime end_time =
+      co_await state.kernel_cache.suspend_all_attributes(kCreateRetryTimeout);
+  co_await state.lookups.begin_create_retry(request.get_thread_id(), name, *found, end_time);
   co_return true;
 }
 

@@ -23,6 +23,8 @@ class SnapshotEpochs {
   // Precedes each use of the node `id`. Fails with kStaleInode if its tag has been reused.
   Task<Status> check_node(client::Session& session, KernelNodeId id);
 
+  void transfer_state(auto& archive);
+
  private:
   struct Observation {
     SnapshotEpoch epoch;

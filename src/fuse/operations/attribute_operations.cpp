@@ -9,6 +9,7 @@
 #include "fuse/page_cache/short_read.h"
 #include "fuse/page_cache/size_refresh.h"
 #include "fuse/page_cache/write_back.h"
+#include "fuse/permissions/acl_attributes.h"
 #include "fuse/permissions/squashed_access.h"
 #include "fuse/relocation/moved_directory.h"
 
@@ -16,21 +17,23 @@ namespace reelfs::fuse {
 namespace {
 
 // The server stores only this namespace. Refusing the others here saves a round trip for each of
-// the kernel's and ls's queries for capabilities, labels and ACLs.
+// the kernel's and ls's queries for capabilities and labels.
 Status check_attribute_namespace(std::string_view name) {
   if (!name.starts_with("user.")) return make_error(ErrorCode::kNotSupported);
   return {};
 }
 
 // A `capacity` of zero asks for the size of the value.
-Status reply_with_value(Request& request, std::string_view value, size_t capacity) {
-  if (capacity == 0) {
-    fuse_reply_xattr(request.take_handle(), value.size());
-    return {};
+void reply_with_value(fuse_req_t handle, const Result<std::string>& value, size_t capacity) {
+  if (!value) {
+    fuse_reply_err(handle, convert_to_errno(value.error().code));
+  } else if (capacity == 0) {
+    fuse_reply_xattr(handle, value->size());
+  } else if (value->size() > capacity) {
+    fuse_reply_err(handle, ERANGE);
+  } else {
+    fuse_reply_buf(handle, value->data(), value->size());
   }
-  if (value.size() > capacity) return make_error(ErrorCode::kOutOfRange);
-  request.reply_with_data(value);
-  return {};
 }
 
 // The kernel follows a create with a permission check for no rights, which needs no round trip.
@@ -173,16 +176,33 @@ Task<Status> serve_get_extended_attribute(Request& request, KernelNodeId node, s
   CO_ASSIGN_OR_RETURN(const std::string value,
                       co_await request.get_session()->call(GetExtendedAttributeRequest{
                           request.read_credentials(), request.get_inode(node), std::move(name)}));
-  co_return reply_with_value(request, value, capacity);
+  reply_with_value(request.take_handle(), value, capacity);
+  co_return Status();
+}
+
+Task<Status> serve_get_acl(Request& request, KernelNodeId node, AclKind kind, size_t capacity) {
+  const Result<std::string> value = co_await read_current_acl(request, node, kind);
+  reply_with_value(request.take_handle(), value, capacity);
+  co_return Status();
+}
+
+// Path walks send this request for most directories, so it rarely starts an operation.
+void dispatch_get_acl(fuse_req_t handle, KernelNodeId node, AclKind kind, size_t capacity) {
+  if (const auto value = find_known_acl(get_mount_state(handle), node, kind)) {
+    reply_with_value(handle, *value, capacity);
+  } else {
+    dispatch_request(handle, serve_get_acl, node, kind, capacity);
+  }
 }
 
 Task<Status> serve_list_extended_attributes(Request& request, KernelNodeId node, size_t capacity) {
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
-                      co_await request.get_session()->call(ListExtendedAttributesRequest{
-                          request.read_credentials(), request.get_inode(node)}));
-  std::string list;
+                      co_await request.get_session()->list_extended_attributes(
+                          request.read_credentials(), request.get_inode(node)));
+  CO_ASSIGN_OR_RETURN(std::string list, co_await list_acl_names(request, node));
   for (const std::string& name : names) list.append(name).push_back('\0');
-  co_return reply_with_value(request, list, capacity);
+  reply_with_value(request.take_handle(), list, capacity);
+  co_return Status();
 }
 
 Task<Status> serve_set_extended_attribute(Request& request, KernelNodeId node,
@@ -212,6 +232,11 @@ Task<Status> serve_get_usage(Request& request) {
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file) {
+    KernelCache& kernel_cache = get_mount_state(handle).kernel_cache;
+    if (kernel_cache.owns_thread(fuse_req_ctx(handle)->pid)) {
+      kernel_cache.serve_getattr(handle, KernelNodeId(node));
+      return;
+    }
     dispatch_request(handle, serve_get_attributes, KernelNodeId(node), file != nullptr);
   };
   operations.setattr = [](fuse_req_t handle, fuse_ino_t node, struct stat* values, int field_mask,
@@ -225,6 +250,10 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
                      file != nullptr ? std::optional(HandleId(file->fh)) : std::nullopt);
   };
   operations.getxattr = [](fuse_req_t handle, fuse_ino_t node, const char* name, size_t capacity) {
+    if (const std::optional<AclKind> kind = find_acl_kind(name)) {
+      dispatch_get_acl(handle, KernelNodeId(node), *kind, capacity);
+      return;
+    }
     dispatch_request(handle, serve_get_extended_attribute, KernelNodeId(node), std::string(name),
                      capacity);
   };
@@ -233,12 +262,20 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
   };
   operations.setxattr = [](fuse_req_t handle, fuse_ino_t node, const char* name, const char* value,
                            size_t size, int flags) {
+    if (const std::optional<AclKind> kind = find_acl_kind(name)) {
+      dispatch_request(handle, serve_set_acl, KernelNodeId(node), *kind, std::string(value, size));
+      return;
+    }
     dispatch_request(handle, serve_set_extended_attribute, KernelNodeId(node),
                      SetExtendedAttributeRequest{.name = name,
                                                  .value = std::string(value, size),
                                                  .mode = convert_to_attribute_mode(flags)});
   };
   operations.removexattr = [](fuse_req_t handle, fuse_ino_t node, const char* name) {
+    if (const std::optional<AclKind> kind = find_acl_kind(name)) {
+      dispatch_request(handle, serve_set_acl, KernelNodeId(node), *kind, std::nullopt);
+      return;
+    }
     dispatch_request(
         handle, serve_set_extended_attribute, KernelNodeId(node),
         SetExtendedAttributeRequest{.name = name, .mode = ExtendedAttributeMode::kRemove});

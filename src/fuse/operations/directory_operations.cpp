@@ -120,6 +120,13 @@ Task<Status> check_listing_access(Request& request, KernelNodeId node, Credentia
   client::Session& session = *request.get_session();
   const InodeId inode = request.get_inode(node);
   Capability& listing_capability = request.get_state().nodes.get_directory(node).listing_capability;
+  if (session.squashes_root() && listing_capability == Capability() && node != kRootNode) {
+    OpenDirectoryRequest open{credentials, inode};
+    squash_root(open.credentials);
+    const Capability prefetched =
+        co_await session.get_cache().take_listing_capability(std::move(open));
+    if (prefetched != Capability()) listing_capability = prefetched;
+  }
   // Another directory can become the root.
   if (session.squashes_root() && (listing_capability == Capability() || node == kRootNode)) {
     const auto response = co_await session.call(OpenDirectoryRequest{credentials, inode});
@@ -208,6 +215,7 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
     --request.get_state().nodes.get_directory(KernelNodeId(node)).handle_count;
     forget_buffered_listing(request.get_state(), HandleId(file->fh));
     request.get_state().directories.take_handle(HandleId(file->fh));
+    request.get_state().kernel_cache.record_listing(KernelNodeId(node));
     fuse_reply_err(request.take_handle(), 0);
   };
 }

@@ -117,10 +117,11 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
 Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
                           fuse_file_info file_info) {
   const client::CreateFileOptions options{
-      .mode = static_cast<uint16_t>(mode & kModeMask),
+      .mode = static_cast<uint16_t>(mode & kModeMask & ~request.get_umask()),
       .is_exclusive = (file_info.flags & O_EXCL) != 0,
       .open = convert_to_open_options(file_info.flags),
-      .is_anonymous = (file_info.flags & O_TMPFILE) == O_TMPFILE};
+      .is_anonymous = (file_info.flags & O_TMPFILE) == O_TMPFILE,
+      .umasked_bits = static_cast<uint16_t>(mode & request.get_umask())};
   request.get_state().nodes.get_directory(name.parent).permission_check_count = 0;
   // This spreads the files over the partitions of the directory.
   if (options.is_anonymous) name.name = fmt::format("{:x}", get_loop().generate_random());
@@ -136,7 +137,7 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   // EEXIST precedes these errors, and the kernel's lookup may have been skipped.
   if (options.is_exclusive &&
       (has_error(file, ErrorCode::kReadOnly) || has_error(file, ErrorCode::kAccessDenied) ||
-       has_error(file, ErrorCode::kNoSpace))) {
+       has_error(file, ErrorCode::kNoSpace) || has_error(file, ErrorCode::kQuotaExceeded))) {
     if (co_await request.get_session()->lookup_entry(credentials, request.get_entry(name)))
       co_return make_error(ErrorCode::kAlreadyExists);
   }
@@ -222,7 +223,7 @@ Task<Status> serve_flush(Request& request, HandleId id, LockOwnerId owner) {
   if (id == HandleId()) co_return Status();
   const std::shared_ptr<SessionFile> open = request.get_state().files.get_handle(id).current;
   const InodeId inode = open->file->get_inode();
-  co_await request.get_state().lost_locks.collect_fenced_stores(*open);
+  co_await request.get_state().lost_locks.record_close(id, owner, request.get_thread_id());
   Status flush_status = co_await open->file->flush_for_descriptor_close();
   Status release_status = co_await open->session->release_owner_locks(inode, owner);
   // The process may have locked the file through a descriptor of a newer session.

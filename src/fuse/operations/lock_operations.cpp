@@ -1,6 +1,5 @@
 // The FUSE operations on POSIX, OFD and flock locks.
 #include <absl/cleanup/cleanup.h>
-#include <sys/file.h>
 
 #include "fuse/kernel/conversions.h"
 #include "fuse/operations/dispatch.h"
@@ -10,6 +9,8 @@
 
 namespace reelfs::fuse {
 namespace {
+
+constexpr Duration kLostLockPollInterval = 50ms;
 
 // Passes the kernel's INTERRUPT for `request` on to a lock wait, while this object exists.
 class InterruptListener {
@@ -49,10 +50,21 @@ Task<Status> refresh_size_for_lock(MountState& state, KernelNodeId id, const Ses
 Task<Status> change_lock(Request& request, KernelNodeId node, const SessionFile& open,
                          FileLock lock, bool waits) {
   const auto on_grant = [&] { return refresh_size_for_lock(request.get_state(), node, open); };
+  const auto check_lost_locks = [&] {
+    return request.get_state().lost_locks.check_lock_request(open.file->get_inode(), lock);
+  };
   if (waits) {
     InterruptListener listener(request);
+    const RequestGate::LockWait wait(request.get_state().request_gate, listener.get_interruption());
+    while (has_error(check_lost_locks(), ErrorCode::kLockConflict)) {
+      if (listener.get_interruption().is_requested()) co_return make_error(ErrorCode::kInterrupted);
+      CO_RETURN_IF_ERROR(open.session->check_not_ended());
+      co_await sleep_for(kLostLockPollInterval);
+    }
+    CO_RETURN_IF_ERROR(check_lost_locks());
     co_return co_await open.file->wait_for_lock(lock, &listener.get_interruption(), on_grant);
   }
+  CO_RETURN_IF_ERROR(check_lost_locks());
   CO_ASSIGN_OR_RETURN(const auto conflict, co_await open.file->set_lock(lock, on_grant));
   co_return conflict ? make_error(ErrorCode::kLockConflict) : Status();
 }
@@ -79,9 +91,8 @@ Task<Status> set_lock_and_synchronize(Request& request, KernelNodeId node, Handl
     co_await drop_boundary_pages(state, node, *state.files.get_handle(id).current->file, lock);
   }
   CO_RETURN_IF_ERROR(co_await synchronize_mapped_stores(state, node));
-  // A grant can suspend a fence, which must see the stores from before it.
-  if (lock.type == LockType::kExclusive && state.lost_locks.has_lost_locks())
-    co_await state.file_synchronizer.collect_other_stores(request.get_inode(node));
+  if (lock.type == LockType::kUnlock)
+    co_await state.lost_locks.release_locks(request.get_inode(node), lock);
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
   const absl::Cleanup free_baselines = [&] {
     unlock.reset();
@@ -98,16 +109,36 @@ Task<Status> set_lock_and_synchronize(Request& request, KernelNodeId node, Handl
   co_return Status();
 }
 
+// Returns the request that is being dispatched if it is a blocking one.
+std::optional<std::string> copy_blocking_request(fuse_req_t handle) {
+  const char* const request = get_mount_state(handle).kernel.get_request();
+  const fuse_in_header header = parse_request_header(request);
+  if (header.opcode != FUSE_SETLKW) return std::nullopt;
+  return std::string(request, header.len);
+}
+
 Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, FileLock lock,
-                            bool waits) {
+                            std::optional<std::string> blocking_request) {
   MountState& state = request.get_state();
-  Status status = co_await set_lock_and_synchronize(request, node, id, lock, waits);
+  Status status =
+      co_await set_lock_and_synchronize(request, node, id, lock, blocking_request.has_value());
+  if (blocking_request && has_error(status, ErrorCode::kInterrupted) &&
+      fuse_req_interrupted(request.get_handle()) == 0) {
+    // A restart has ended the wait.
+    fuse_reply_none(request.take_handle());
+    state.request_gate.repeat_request(std::move(*blocking_request));
+    co_return Status();
+  }
   const std::shared_ptr<SessionFile> open = state.files.get_handle(id).current;
   if (!status && open->session->has_ended()) {
-    if (lock.type == LockType::kUnlock) co_await state.lost_locks.collect_fenced_stores(*open);
+    // The session can have ended during the call.
+    if (lock.type == LockType::kUnlock)
+      co_await state.lost_locks.release_locks(request.get_inode(node), lock);
     co_await open->file->record_expired_lock_request(lock);
     state.lost_locks.invalidate_search();
   }
+  if (lock.type == LockType::kUnlock)
+    CO_RETURN_IF_ERROR(report_failed_write_backs(state, request.get_thread_id()));
   co_return status;
 }
 
@@ -120,9 +151,10 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
                      convert_to_byte_range_lock(*lock, LockOwnerId(file->lock_owner)));
   };
   operations.setlk = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file,
-                        struct flock* lock, int waits) {
+                        struct flock* lock, int /*waits*/) {
     dispatch_request(handle, serve_set_lock, KernelNodeId(node), HandleId(file->fh),
-                     convert_to_byte_range_lock(*lock, LockOwnerId(file->lock_owner)), waits != 0);
+                     convert_to_byte_range_lock(*lock, LockOwnerId(file->lock_owner)),
+                     copy_blocking_request(handle));
   };
   operations.flock = [](fuse_req_t handle, fuse_ino_t node, fuse_file_info* file, int operation) {
     // libfuse passes only the id of the thread.
@@ -131,7 +163,7 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
     dispatch_request(handle, serve_set_lock, KernelNodeId(node), HandleId(file->fh),
                      convert_to_flock_lock(operation, LockOwnerId(file->lock_owner),
                                            static_cast<pid_t>(process_id)),
-                     (operation & LOCK_NB) == 0);
+                     copy_blocking_request(handle));
   };
 }
 

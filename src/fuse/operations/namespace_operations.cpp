@@ -53,6 +53,44 @@ Task<bool> try_keep_moved_dentry(Request& request, const KernelName& name) {
   co_return true;
 }
 
+Task<> detect_hidden_reference(Request& request) {
+  const pid_t thread_id = request.get_thread_id();
+  const SystemCall call = co_await request.get_state().lookups.obtain_system_call(thread_id);
+  if (!call.may_keep_hidden_reference()) co_return;
+  const bool is_intermediate =
+      call.is_known() && KernelStack(co_await read_sleeping_stack(thread_id)).is_path_walk();
+  request.expect_hidden_reference(call.may_lead_to_mount() && !is_intermediate);
+}
+
+bool may_be_file_mount_point(NodeTable& nodes, InodeId inode) {
+  const std::optional<KernelNodeId> id = nodes.find_file(inode);
+  return id && nodes.get_node(*id).may_have_hidden_reference;
+}
+
+// True if the kernel has answered lookups of the directory at `name` from its cache.
+bool is_filled_directory(NodeTable& nodes, const KernelName& name, InodeId inode) {
+  const std::optional<KernelNodeId> id = nodes.find_directory(name);
+  return id && id == nodes.find_directory(inode) &&
+         nodes.get_node(*id).has_had_private_entry_timeout;
+}
+
+// Answers a lookup that has found `attributes`, and that check_ancestors has refused with `code`.
+// If it does not, the lookup proceeds: its only alternative would be ENOMEM, the cache reveals as
+// much, and check_ancestors refuses the caller's next request too.
+Task<Status> refuse_private_lookup(Request& request, const KernelName& name,
+                                   const Result<Attributes>& attributes, ErrorCode code) {
+  NodeTable& nodes = request.get_state().nodes;
+  if (attributes && may_be_file_mount_point(nodes, attributes->inode)) {
+    request.abort_lookup();
+  } else if (attributes && code == ErrorCode::kAccessDenied &&
+             is_filled_directory(nodes, name, attributes->inode)) {
+    co_await try_defer_lookup_error(request, name, code);
+  } else {
+    co_return co_await refuse_lookup(request, name, code);
+  }
+  co_return Status();
+}
+
 // A directory's times may be old, because the kernel sends a getattr before it returns them. Its
 // permissions may not, because a concurrent check of another thread can use them.
 Task<Status> serve_lookup(Request& request, KernelName name) {
@@ -61,14 +99,18 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
   const TimePoint start_time = request.is_caller_visible() ? TimePoint() : get_loop().get_time();
   const std::optional<KernelNodeId> known_directory = state.nodes.find_directory(name);
   CO_RETURN_IF_ERROR(co_await finish_directory_lookup(request, name.parent, name.name));
-  const SystemCall call = co_await state.lookups.obtain_system_call(request.get_thread_id());
-  if (call.may_keep_hidden_reference()) {
-    const bool is_intermediate =
-        call.is_known() &&
-        KernelStack(co_await read_sleeping_stack(request.get_thread_id())).is_path_walk();
-    request.expect_hidden_reference(call.may_lead_to_mount() && !is_intermediate);
-  }
   Result<Attributes> attributes = co_await resolve_lookup(request, name);
+  if (needs_ancestor_check(request, name.parent)) {
+    if (const Status status = co_await check_ancestors(request, name.parent); !status) {
+      CO_RETURN_IF_ERROR(
+          co_await refuse_private_lookup(request, name, attributes, status.error().code));
+      if (request.is_answered()) co_return Status();
+    }
+  }
+  if (attributes || state.nodes.find_recent_directory(name))
+    co_await detect_hidden_reference(request);
+  if (attributes && attributes->type == FileType::kDirectory)
+    co_await state.kernel_cache.prepare_directory_reply(attributes->inode, name);
   if (attributes && SnapshotEpochs::has_epoch(attributes->inode))
     co_await state.snapshot_epochs.refresh_epoch(*request.get_session(), attributes->inode);
   // A directory of a deleted snapshot was not empty.
@@ -92,10 +134,12 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
     co_return Status();
   } else if (attributes->type == FileType::kDirectory) {
     const pid_t thread_id = request.get_thread_id();
-    DirectoryLink link{request.get_entry(name), attributes->inode};
-    const bool precedes_search = co_await ParentVerifier::precedes_unleased_search(request, link);
+    ParentVerifier::FoundLink found{{request.get_entry(name), attributes->inode},
+                                    read_kernel_time()};
+    const bool precedes_search =
+        co_await ParentVerifier::precedes_unleased_search(request, found.link);
     CO_RETURN_IF_ERROR(co_await reply_with_directory(request, name, *attributes));
-    if (precedes_search) state.parent_verifier.record_found_link(thread_id, std::move(link));
+    if (precedes_search) state.parent_verifier.record_found_link(thread_id, std::move(found));
     co_return Status();
   }
   co_return co_await reply_with_found_entry(request, name, std::move(attributes));
@@ -107,12 +151,14 @@ Task<Status> serve_make_node(Request& request, KernelName name, mode_t mode, dev
   CO_ASSIGN_OR_RETURN(const FileType type, convert_to_file_type(mode));
   co_return co_await reply_with_found_entry(
       request, name,
-      co_await request.get_session()->create_entry({.credentials = request.read_credentials(),
-                                                    .entry = request.get_entry(name),
-                                                    .type = type,
-                                                    .mode = static_cast<uint16_t>(mode & kModeMask),
-                                                    .device_number = device_number,
-                                                    .symlink_target = std::move(symlink_target)}));
+      co_await request.get_session()->create_entry(
+          {.credentials = request.read_credentials(),
+           .entry = request.get_entry(name),
+           .type = type,
+           .mode = static_cast<uint16_t>(mode & kModeMask & ~request.get_umask()),
+           .device_number = device_number,
+           .symlink_target = std::move(symlink_target),
+           .umasked_bits = static_cast<uint16_t>(mode & request.get_umask())}));
 }
 
 Task<Status> serve_link(Request& request, KernelNodeId node, KernelName name) {
@@ -143,7 +189,9 @@ Task<Status> delete_expected_directory(Request& request, KernelName name, Change
 }
 
 Task<Status> serve_remove(Request& request, KernelName name, RemoveKind kind) {
-  const RecentLookups lookups = request.get_state().lookups.take_lookups(request.get_thread_id());
+  const auto found = request.get_state().lookups.take_lookups(request.get_thread_id(), {&name});
+  if (!found) co_return co_await request_retry(request, std::move(name));
+  const RecentLookups& lookups = *found;
   const ResolvedName entry = lookups.resolve_name(name);
   const InodeId directory = entry.directory.value_or(InodeId());
   if (directory != InodeId() && kind == RemoveKind::kDirectory) {
@@ -164,7 +212,10 @@ Task<Status> serve_remove(Request& request, KernelName name, RemoveKind kind) {
 
 Task<Status> serve_rename(Request& request, KernelName source, KernelName destination,
                           unsigned flags) {
-  const RecentLookups lookups = request.get_state().lookups.take_lookups(request.get_thread_id());
+  const auto found =
+      request.get_state().lookups.take_lookups(request.get_thread_id(), {&source, &destination});
+  if (!found) co_return co_await request_retry(request, std::move(destination));
+  const RecentLookups& lookups = *found;
   const InodeId directory = lookups.resolve_name(destination).directory.value_or(InodeId());
   CO_ASSIGN_OR_RETURN(const RenameMode mode, convert_to_rename_mode(flags));
   CO_ASSIGN_OR_RETURN(const InodeId source_inode,
@@ -233,13 +284,17 @@ void forget_nodes(fuse_req_t handle, size_t count, fuse_forget_data* nodes) {
 
 void add_namespace_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t handle, fuse_ino_t parent, const char* name) {
-    if (const auto node = parse_size_lookup(fuse_req_ctx(handle)->pid, name)) {
+    KernelCache& kernel_cache = get_mount_state(handle).kernel_cache;
+    if (kernel_cache.owns_thread(fuse_req_ctx(handle)->pid)) {
+      kernel_cache.serve_lookup(handle, make_name(parent, name));
+    } else if (const auto node = parse_size_lookup(fuse_req_ctx(handle)->pid, name)) {
       dispatch_request(handle, serve_size_lookup, *node, std::string(name));
     } else if (is_handle_lookup(name)) {
       dispatch_request(handle, serve_handle_lookup, make_name(parent, name));
     } else if (is_relocator_request(handle)) {
       dispatch_request(handle, DirectoryRelocator::serve_lookup, make_name(parent, name));
     } else {
+      kernel_cache.record_search(KernelNodeId(parent));
       dispatch_request(handle, serve_lookup, make_name(parent, name));
     }
   };
@@ -278,6 +333,8 @@ void add_namespace_operations(fuse_lowlevel_ops& operations) {
                        make_name(new_parent, new_name));
       return;
     }
+    if (parent == new_parent)
+      get_mount_state(handle).kernel_cache.record_publish(KernelNodeId(parent));
     dispatch_request(handle, serve_rename, make_name(parent, name), make_name(new_parent, new_name),
                      flags);
   };

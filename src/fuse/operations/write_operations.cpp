@@ -65,6 +65,16 @@ Task<Result<uint64_t>> perform_write(client::OpenFile& file, const KernelWrite& 
   co_return write.offset;
 }
 
+// True if the present pages of `span` have the data, so that their stores from now on follow it.
+Task<bool> is_write_in_pages(MountState& state, KernelNodeId id, const KernelWrite& write,
+                             ByteSpan span) {
+  const Result<std::string> content =
+      co_await state.kernel.retrieve_pages(id, span.begin, span.get_length());
+  // A page that is being read has arbitrary content.
+  co_return content && !state.nodes.get_node(id).page_cache.has_transfer(span) &&
+      *content == write.data.get_view().substr(span.begin - write.offset, span.get_length());
+}
+
 Task<Status> perform_cached_write(Request& request, KernelNodeId id, client::OpenFile& file,
                                   const KernelWrite& write) {
   MountState& state = request.get_state();
@@ -73,7 +83,8 @@ Task<Status> perform_cached_write(Request& request, KernelNodeId id, client::Ope
   const ByteSpan refilled_span = span.compute_intersection(
       node.page_cache.take_reads_of_other_threads(request.get_thread_id()));
   if ((write.flags & O_APPEND) == 0 && !refilled_span.is_empty() &&
-      (node.page_cache.may_have_dropped_written_pages() || node.file_size.has_ever_shrunk())) {
+      (node.page_cache.may_have_dropped_written_pages() || node.file_size.has_ever_shrunk()) &&
+      !co_await is_write_in_pages(state, id, write, refilled_span)) {
     const Result<Bytes> content =
         co_await file.read_at(refilled_span.begin, refilled_span.get_length());
     node.page_cache.get_replaced_bytes() =

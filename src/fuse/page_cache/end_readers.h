@@ -25,6 +25,8 @@ class EndReaders {
   [[nodiscard]] bool is_empty() const { return read_counts_.empty(); }
   [[nodiscard]] std::vector<pid_t> list_threads() const;
 
+  void transfer_state(auto& archive);
+
  private:
   // How many reads each thread had completed, if /proc shows that.
   absl::flat_hash_map<pid_t, std::optional<uint64_t>> read_counts_;

@@ -28,6 +28,8 @@ struct UnappliedReply {
   uint64_t size = 0;
   bool is_watched = false;
   Future<bool> application;
+
+  void transfer_state(auto& archive);
 };
 
 // What the mount knows about the kernel's size of one file, and about the reads that depend on it;
@@ -156,6 +158,8 @@ class KernelFileSize {
   }
   [[nodiscard]] bool has_readable_handle() const { return !readable_handles_.empty(); }
   [[nodiscard]] size_t get_readable_handle_count() const { return readable_handles_.size(); }
+
+  void transfer_state(auto& archive);
 
  private:
   void lower_size(uint64_t size) {

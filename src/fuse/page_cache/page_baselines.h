@@ -55,6 +55,8 @@ class PageBaselines {
   [[nodiscard]] std::vector<ByteSpan> list_changed_spans(uint64_t offset,
                                                          std::string_view data) const;
 
+  void transfer_state(auto& archive);
+
  private:
   void update_pages(ByteSpan span, std::string_view data);
 

@@ -199,6 +199,8 @@ class PageCacheState {
 
   [[nodiscard]] PageBaselines& get_baselines() { return baselines_; }
 
+  void transfer_state(auto& archive);
+
  private:
   static constexpr size_t kMaximumActiveWriteBackCount = 256;
   static constexpr size_t kMaximumActiveReadBytes = size_t{32} << 20;

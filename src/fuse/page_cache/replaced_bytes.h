@@ -26,6 +26,8 @@ class ReplacedBytes {
   // Returns the first replaced range of a write-back, or an empty span at its end.
   [[nodiscard]] ByteSpan find_first_range(uint64_t offset, std::string_view data) const;
 
+  void transfer_state(auto& archive);
+
  private:
   // Sorted and disjoint.
   std::vector<ByteSpan> spans_;

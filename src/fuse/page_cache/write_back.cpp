@@ -1,14 +1,12 @@
 #include "fuse/page_cache/write_back.h"
 
-#include <absl/strings/match.h>
 #include <fcntl.h>
-#include <sys/sysmacros.h>
 
 #include <algorithm>
-#include <fstream>
-#include <map>
+#include <ranges>
 #include <set>
 
+#include "fuse/caller/process_status.h"
 #include "fuse/kernel/kernel_version.h"
 #include "fuse/page_cache/lease_probe.h"
 #include "fuse/relocation/mount_walk.h"
@@ -17,25 +15,19 @@
 namespace reelfs::fuse {
 namespace {
 
+auto get_writable_handles(const MountState& state, KernelNodeId node) {
+  return std::ranges::subrange(state.writable_handles.lower_bound({node, HandleId()}),
+                               state.writable_handles.lower_bound({node.get_next(), HandleId()}));
+}
+
 template <typename Predicate>
 bool has_writable_handle_with(const MountState& state, KernelNodeId node, Predicate predicate) {
-  return std::any_of(state.writable_handles.lower_bound({node, HandleId()}),
-                     state.writable_handles.lower_bound({node.get_next(), HandleId()}),
-                     [&](const auto& entry) { return predicate(*entry.second); });
+  return std::ranges::any_of(get_writable_handles(state, node),
+                             [&](const auto& entry) { return predicate(*entry.second); });
 }
 
 bool is_readable_handle(const FileHandle& handle) {
   return (handle.options.access_mask & kAccessRead) != 0;
-}
-
-// Returns the lines of /proc/locks. The kernel can wait for an RCU grace period first.
-std::string read_lease_lines() {
-  std::string lines;
-  std::ifstream locks("/proc/locks");
-  for (std::string line; std::getline(locks, line);) {
-    if (absl::StrContains(line, " LEASE ")) lines += line;
-  }
-  return lines;
 }
 
 // Calls `write_pages` with a descriptor of the daemon for each of `nodes`. Returns those for which
@@ -43,20 +35,11 @@ std::string read_lease_lines() {
 Task<std::vector<KernelNodeId>> try_write_pages(MountState& state, std::vector<KernelNodeId> nodes,
                                                 int (*write_pages)(int)) {
   const OwnMount mount{state.options.mount_point, state.device, state.node_generation};
-  std::map<KernelNodeId, std::string> lease_fields;
-  const std::vector<KernelNodeId> leased_nodes =
-      co_await select_possibly_leased_nodes(state, nodes);
-  for (const KernelNodeId id : leased_nodes) {
-    const KernelNode* node = state.nodes.find_node(id);
-    if (node == nullptr) continue;
-    lease_fields[id] = fmt::format(" {:02x}:{:02x}:{} ", major(mount.device), minor(mount.device),
-                                   node->inode.value);
-  }
+  const std::set<KernelNodeId> leased_nodes = co_await select_leased_nodes(state, nodes);
   const auto remaining_nodes = std::make_shared<std::vector<KernelNodeId>>(std::move(nodes));
-  const auto open_and_write = [mount, lease_fields, remaining_nodes, write_pages] {
-    const std::string leases = lease_fields.empty() ? "" : read_lease_lines();
+  const auto open_and_write = [mount, leased_nodes, remaining_nodes, write_pages] {
     std::erase_if(*remaining_nodes, [&](KernelNodeId id) {
-      if (lease_fields.contains(id) && absl::StrContains(leases, lease_fields.at(id))) return false;
+      if (leased_nodes.contains(id)) return false;
       return write_pages(open_own_node(mount, id, O_RDONLY | O_NONBLOCK).get_value()) == 0;
     });
     return 0;
@@ -89,11 +72,6 @@ Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id,
   } while (has_error(attributes, ErrorCode::kSessionExpired));
   if (!attributes) co_return make_error(std::move(attributes.error()));
   // The kernel writes a page back through any handle, so it may hold a former lock holder's stores.
-  if (has_writable_handle_with(state, node, [](const FileHandle& handle) {
-        return is_readable_handle(handle) && has_failed_by_expiry(handle);
-      })) {
-    co_return make_error(ErrorCode::kSessionExpired);
-  }
   CO_RETURN_IF_ERROR(co_await state.lost_locks.check_write_back(node));
   for (ByteSpan span : spans) {
     while (!span.is_empty()) {
@@ -205,6 +183,15 @@ Task<Status> commit_file(Request& request, KernelNodeId node, InodeId inode, boo
   co_return Status();
 }
 
+Status report_failed_write_backs(MountState& state, pid_t thread_id) {
+  Status status;
+  for (const auto& [key, handle] : state.writable_handles) {
+    if (handle->write_back_error && handle->mapping_process_id == read_process_id(thread_id))
+      status = make_error(*std::exchange(handle->write_back_error, std::nullopt));
+  }
+  return status;
+}
+
 // The reply is never an error. After one, the kernel would omit the flush of the next close, which
 // releases its POSIX locks.
 Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
@@ -217,6 +204,8 @@ Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, 
   if (const Status status = co_await buffer_write_back(request, node, id, offset, data); !status) {
     request.get_session()->get_lost_writes().record_loss(request.get_inode(node),
                                                          status.error().code);
+    for (const auto& [key, handle] : get_writable_handles(state, node))
+      handle->write_back_error = status.error().code;
     page_cache.forget_refresh();
     state.file_notifier.start_invalidation(node, span);
   }

@@ -35,6 +35,9 @@ Task<Status> collect_write_backs(MountState& state, std::vector<KernelNodeId> no
 // `node`, are committed or recorded as lost.
 Task<Status> commit_file(Request& request, KernelNodeId node, InodeId inode, bool collects_stores);
 
+// Returns the error of a write-back of any file that the thread's process can have mapped, once.
+Status report_failed_write_backs(MountState& state, pid_t thread_id);
+
 Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
                               Bytes data);
 

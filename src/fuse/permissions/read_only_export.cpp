@@ -52,6 +52,7 @@ Task<> remount_when_export_is_writable(MountState& state) {
         "the export has become writable, but {} stays read-only until it is mounted again: {}",
         state.options.mount_point, std::generic_category().message(error_number));
   }
+  state.is_read_only_by_export = false;
 }
 
 }  // namespace reelfs::fuse

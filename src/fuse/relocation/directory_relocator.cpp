@@ -349,14 +349,19 @@ Task<> DirectoryRelocator::wait_for_confirmation(InodeId inode) {
 
 Task<int> DirectoryRelocator::run_walk(std::shared_ptr<Walk> walk) {
   walks_.push_back(walk);
+  // The kernel would send no lookup for the former name of a moved directory.
+  co_await state_.kernel_cache.wait_for_invalidations();
   walk->start_rename_count = state_.nodes.get_rename_count();
-  const int error_number = co_await state_.kernel.call_own_mount(
-      [walk, mount = OwnMount{state_.options.mount_point, state_.device, state_.node_generation}] {
+  const int error_number =
+      co_await state_.kernel.call_own_mount([walk, mount = state_.kernel_cache.get_own_mount()] {
         return perform_mount_walk(mount, walk->calls);
       });
   std::erase(walks_, walk);
   if (error_number == ESTALE) last_lock_failure_time_ = get_loop().get_time();
-  if (error_number == 0 && !walk->is_rename()) walk->confirm_last_node(state_.nodes);
+  if (error_number != 0 || walk->is_rename()) co_return error_number;
+  walk->confirm_last_node(state_.nodes);
+  // The kernel has taken the last component from its cache.
+  if (walk->calls.found_node) walk->last_node = *walk->calls.found_node;
   co_return error_number;
 }
 

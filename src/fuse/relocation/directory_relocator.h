@@ -63,6 +63,8 @@ class DirectoryRelocator {
   static Task<Status> serve_lookup(Request& request, KernelName name);
   static Task<Status> serve_rename(Request& request, KernelName source, KernelName destination);
 
+  void transfer_state(auto& archive);
+
  private:
   struct Walk;
   struct Relocation {

@@ -18,6 +18,30 @@ namespace {
 
 constexpr int kWalkFlags = O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
 
+// The format of the kernel's fuse_encode_fh: the two halves of the node id, and its generation.
+constexpr int kHandleType = 0x81;
+using HandleWords = std::array<uint32_t, 3>;
+
+struct NodeHandle {
+  file_handle* get_header() { return std::launder(reinterpret_cast<file_handle*>(bytes.data())); }
+  char* get_words() { return bytes.data() + sizeof(file_handle); }
+  NodeHandle() {
+    new (bytes.data()) file_handle{.handle_bytes = sizeof(HandleWords), .handle_type = kHandleType};
+  }
+
+  alignas(file_handle) std::array<char, sizeof(file_handle) + sizeof(HandleWords)> bytes = {};
+};
+
+std::optional<KernelNodeId> read_node_id(const FileDescriptor& node) {
+  NodeHandle handle;
+  int mount_id = 0;
+  if (name_to_handle_at(node.get_value(), "", handle.get_header(), &mount_id, AT_EMPTY_PATH) != 0)
+    return std::nullopt;
+  HandleWords words = {};
+  std::memcpy(words.data(), handle.get_words(), sizeof(words));
+  return KernelNodeId(uint64_t{words[0]} << 32 | words[1]);
+}
+
 struct OpenedDirectory {
   FileDescriptor descriptor;
   int error_number = 0;
@@ -28,22 +52,6 @@ OpenedDirectory open_directory_on_device(int parent, const std::string& name, de
   if (!descriptor.is_open()) return {.error_number = errno};
   if (find_device_number(descriptor.get_value(), "") != device) return {.error_number = EXDEV};
   return {std::move(descriptor)};
-}
-
-// Changes the working directory of the calling thread.
-FileDescriptor open_node(const FileDescriptor& root, KernelNodeId id, uint32_t generation,
-                         int flags) {
-  // The format of the kernel's fuse_encode_fh.
-  constexpr int kHandleType = 0x81;
-  const std::array words = {static_cast<uint32_t>(id.value >> 32), static_cast<uint32_t>(id.value),
-                            generation};
-  alignas(file_handle) std::array<char, sizeof(file_handle) + sizeof(words)> buffer = {};
-  auto* handle =
-      new (buffer.data()) file_handle{.handle_bytes = sizeof(words), .handle_type = kHandleType};
-  std::memcpy(buffer.data() + sizeof(file_handle), words.data(), sizeof(words));
-  // open_by_handle_at accepts no O_PATH descriptor for the mount.
-  if (unshare(CLONE_FS) != 0 || fchdir(root.get_value()) != 0) return {};
-  return FileDescriptor(open_by_handle_at(AT_FDCWD, handle, flags));
 }
 
 OpenedDirectory open_parent_directory(const OwnMount& mount, const WalkEntry& entry) {
@@ -70,6 +78,24 @@ bool MountWalk::is_blocked() const {
   return is_blocked.value_or(thread_id != -1);
 }
 
+// open_by_handle_at accepts no O_PATH descriptor for the mount.
+bool enter_mount(const FileDescriptor& root) {
+  return unshare(CLONE_FS) == 0 && fchdir(root.get_value()) == 0;
+}
+
+FileDescriptor open_node_in_current_mount(KernelNodeId id, uint32_t generation, int flags) {
+  const HandleWords words = {static_cast<uint32_t>(id.value >> 32), static_cast<uint32_t>(id.value),
+                             generation};
+  NodeHandle handle;
+  std::memcpy(handle.get_words(), words.data(), sizeof(words));
+  return FileDescriptor(open_by_handle_at(AT_FDCWD, handle.get_header(), flags));
+}
+
+FileDescriptor open_node(const FileDescriptor& root, KernelNodeId id, uint32_t generation,
+                         int flags) {
+  return enter_mount(root) ? open_node_in_current_mount(id, generation, flags) : FileDescriptor();
+}
+
 FileDescriptor open_own_node(const OwnMount& mount, KernelNodeId id, int flags) {
   OpenedDirectory root = open_directory_on_device(AT_FDCWD, mount.mount_point, mount.device);
   if (root.error_number != 0 || id == kRootNode) return std::move(root.descriptor);
@@ -86,7 +112,10 @@ int perform_mount_walk(const OwnMount& mount, MountWalk& walk) {
   if (!walk.source) {
     walk.has_opened_parents = true;
     const FileDescriptor directory(openat(parent.descriptor.get_value(), name, kWalkFlags));
-    return directory.is_open() ? 0 : errno;
+    if (!directory.is_open()) return errno;
+    if (find_device_number(directory.get_value(), "") == mount.device)
+      walk.found_node = read_node_id(directory);
+    return 0;
   }
   const OpenedDirectory source = open_parent_directory(mount, *walk.source);
   if (source.error_number != 0) return source.error_number;

@@ -43,8 +43,17 @@ struct MountWalk {
   // It differs if /proc belongs to another PID namespace.
   std::atomic<pid_t> proc_thread_id = -1;
   std::atomic<bool> has_opened_parents = false;
+  // The result of the lookup, if the kernel supports file handles.
+  std::optional<KernelNodeId> found_node;
 };
 
+// Makes `root` the working directory of the calling thread, which can cost a getattr.
+bool enter_mount(const FileDescriptor& root);
+// Opens the node `id` by file handle, in the mount of the working directory.
+FileDescriptor open_node_in_current_mount(KernelNodeId id, uint32_t generation, int flags);
+// Calls both.
+FileDescriptor open_node(const FileDescriptor& root, KernelNodeId id, uint32_t generation,
+                         int flags);
 // Opens the node `id` without a lookup. The root always gets O_PATH, and any other node needs
 // CAP_DAC_READ_SEARCH. Changes the working directory of the calling thread.
 FileDescriptor open_own_node(const OwnMount& mount, KernelNodeId id, int flags = O_PATH);

@@ -69,22 +69,33 @@ void MoveWatcher::attach_session(client::Session& session) {
 }
 
 void MoveWatcher::handle_recalls(std::span<const LeaseKey> keys) {
+  // An empty name stands for all names in its parent.
+  absl::flat_hash_set<KernelName> unresolved_names;
   for (const LeaseKey& key : keys) {
+    if (key.scope != LeaseScope::kContent && key.name.empty()) continue;
     const std::optional<KernelNodeId> parent = state_.nodes.find_directory(key.directory);
     if (!parent || !is_watched(*parent)) continue;
-    for (const KernelNodeId id : list_watched_nodes()) {
-      const KernelDirectory* directory = state_.nodes.find_directory_state(id);
-      if (directory != nullptr && directory->location.parent == parent &&
-          (key.scope == LeaseScope::kContent || key.name == directory->location.name)) {
-        start_checks(id);
-      }
+    KernelName name{*parent, key.name};
+    const std::optional<KernelNodeId> child = state_.nodes.find_directory(name);
+    if (child && is_watched(*child) && state_.nodes.get_directory(*child).location == name) {
+      start_checks(*child);
+    } else {
+      unresolved_names.insert(std::move(name));
+    }
+  }
+  if (unresolved_names.empty()) return;
+  for (const KernelNodeId id : list_watched_nodes()) {
+    const KernelDirectory* directory = state_.nodes.find_directory_state(id);
+    if (directory != nullptr && (unresolved_names.contains(directory->location) ||
+                                 unresolved_names.contains({directory->location.parent, ""}))) {
+      start_checks(id);
     }
   }
 }
 
 void MoveWatcher::start_checks(KernelNodeId id) {
   if (id != kRootNode && !state_.is_stopping && checked_nodes_.insert_or_assign(id, 0).second)
-    state_.requests.spawn_task(check_until_leased(id));
+    state_.monitors.spawn_task(check_until_leased(id));
 }
 
 Task<> MoveWatcher::check_until_leased(KernelNodeId id) {

@@ -28,6 +28,10 @@ class MoveWatcher {
   void watch_directory(KernelNodeId id, WatchKind kind);
   // Recalls reach an idle mount too, but only a renewal shows that its gateway has failed.
   Task<> renew_lease_periodically();
+  // Follows the recalls of `session` from now on, and checks all watched directories.
+  void attach_session(client::Session& session);
+
+  void transfer_state(auto& archive);
 
  private:
   static constexpr size_t kMaximumConcurrentCheckCount = 8;
@@ -39,6 +43,8 @@ class MoveWatcher {
 
     absl::flat_hash_set<KernelNodeId> current;
     absl::flat_hash_set<KernelNodeId> older;
+
+    void transfer_state(auto& archive);
   };
 
   [[nodiscard]] Generations& get_generations(WatchKind kind) {
@@ -46,7 +52,6 @@ class MoveWatcher {
   }
   [[nodiscard]] bool is_watched(KernelNodeId id) const;
   [[nodiscard]] absl::flat_hash_set<KernelNodeId> list_watched_nodes() const;
-  void attach_session(client::Session& session);
   void handle_recalls(std::span<const LeaseKey> keys);
   void start_checks(KernelNodeId id);
   Task<> check_until_leased(KernelNodeId id);

@@ -2,6 +2,7 @@
 
 #include "fuse/caller/kernel_stack.h"
 #include "fuse/nodes/directory_attributes.h"
+#include "fuse/relocation/required_getattr.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -21,8 +22,9 @@ KernelNodeId reply_with_placeholder(Request& request, const KernelName& name,
   MountState& state = request.get_state();
   const pid_t thread_id = request.get_thread_id();
   const KernelNodeId id = request.reply_with_alias(name, attributes);
-  state.placeholders.add_placeholder(
-      id, {relocate_found_directory(state, attributes.inode, name), name.parent, thread_id});
+  Future<RelocationOutcome> relocation = relocate_found_directory(state, attributes.inode, name);
+  if (!state.lookups.has_found_rename_name(thread_id))
+    state.placeholders.add_placeholder(id, {std::move(relocation), name.parent, thread_id});
   return id;
 }
 
@@ -76,6 +78,7 @@ Task<Status> reply_with_moved_directory(Request& request, const KernelName& name
                              !stack.is_atomic_open() && !stack.is_lookup_outside_walk();
   if (call.is_repeatable() && !may_keep_lock && !state.lookups.is_retried_call(thread_id, call) &&
       last_relocation != RelocationOutcome::kUnreachable) {
+    co_await require_getattr(request, name.parent);
     state.lookups.record_reply(thread_id, DirectoryReply::kRetry,
                                /*ends_call=*/stack.is_lookup_outside_walk() && !call.is_rename());
     co_return make_error(ErrorCode::kStaleInode);
@@ -99,6 +102,14 @@ Task<Status> reply_with_moved_directory(Request& request, const KernelName& name
 bool has_directory_in_use(NodeTable& nodes, const KernelName& name) {
   const std::optional<KernelNodeId> id = nodes.find_directory(name);
   return id && nodes.get_node(*id).may_be_directory_in_use();
+}
+
+// Without an attribute timeout, the parent's getattr would have refused a squashed root. A cached
+// name would let it enter a mount point too.
+bool may_have_passed_cached_parent(const Request& request, const KernelName& name, ErrorCode code) {
+  const KernelDirectory* parent = request.get_state().nodes.find_directory_state(name.parent);
+  return code == ErrorCode::kAccessDenied && request.get_primary_credentials().user == kRootUser &&
+         parent != nullptr && parent->attribute_timeout_end > read_kernel_time() - kLeaseDuration;
 }
 
 // The kernel refuses a rename by its own ancestors of the two parents. No lookup has confirmed
@@ -165,7 +176,8 @@ Task<bool> try_defer_lookup_error(Request& request, const KernelName& name, Erro
   const SystemCall call = co_await state.lookups.obtain_system_call(thread_id);
   const std::optional<KernelNodeId> id = state.nodes.find_recent_directory(name);
   if (!id || !state.nodes.get_node(*id).may_be_directory_in_use() || !call.is_known() ||
-      state.nodes.get_directory(*id).may_be_mount_point) {
+      (state.nodes.get_directory(*id).may_be_mount_point &&
+       !may_have_passed_cached_parent(request, name, code))) {
     co_return false;
   }
   if (!call.sends_final_getattr() &&
@@ -173,6 +185,7 @@ Task<bool> try_defer_lookup_error(Request& request, const KernelName& name, Erro
     co_return false;
   const Result<Attributes> attributes = co_await read_directory_permissions(request, *id);
   if (!attributes) co_return false;
+  co_await require_getattr(request, *id);
   if (co_await state.lookups.record_lookup(thread_id, name, *attributes)) co_return false;
   if (state.nodes.find_directory(name) == id &&
       !state.nodes.needs_move(attributes->inode, name.parent)) {
@@ -190,7 +203,7 @@ Task<bool> try_defer_lookup_error(Request& request, const KernelName& name, Erro
 
 Task<Status> refuse_lookup(Request& request, const KernelName& name, ErrorCode code) {
   if (co_await try_defer_lookup_error(request, name, code)) co_return Status();
-  request.get_state().lookups.record_failed_lookup(request.get_thread_id(), name);
+  request.get_state().lookups.forget_lookups(request.get_thread_id());
   if (!has_directory_in_use(request.get_state().nodes, name)) co_return make_error(code);
   if (code == ErrorCode::kAccessDenied && request.get_primary_credentials().user != kRootUser &&
       !has_search_capability(request.get_thread_id())) {
@@ -207,30 +220,33 @@ Task<Status> finish_directory_lookup(Request& request, KernelNodeId node, std::s
   const std::optional<RecentLookups::Lookup> lookup =
       state.lookups.take_directory_lookup(thread_id);
   if (!request.is_caller_visible()) co_return Status();
-  if (!lookup)
-    co_return name.empty() ? co_await follow_moves_before_rename(request, node) : Status();
-  if (const std::optional<KernelNodeId> id = state.nodes.find_directory(lookup->inode))
-    std::erase(state.nodes.get_directory(*id).recent_threads, thread_id);
-  if (lookup->directory_reply == DirectoryReply::kRefusedNode) {
-    if (request.get_inode(node) != lookup->inode) co_return Status();
-    co_return make_error(lookup->refusal);
+  if (lookup) {
+    if (const std::optional<KernelNodeId> id = state.nodes.find_directory(lookup->inode))
+      std::erase(state.nodes.get_directory(*id).recent_threads, thread_id);
+    if (lookup->directory_reply == DirectoryReply::kRefusedNode) {
+      if (request.get_inode(node) != lookup->inode) co_return Status();
+      co_return make_error(lookup->refusal);
+    }
+    // The reply has only invalidated the dentry of another directory.
+    if (lookup->name.parent == node && lookup->name.name == name) co_return Status();
+    if (lookup->directory_reply == DirectoryReply::kRetry) {
+      SystemCall call = co_await state.lookups.obtain_system_call(thread_id);
+      state.lookups.record_retry(thread_id, std::move(call), *lookup);
+    } else {
+      state.lookups.end_retry_at(thread_id, lookup->name);
+      if (lookup->is_rename_name || lookup->permissions) co_return Status();
+    }
   }
-  // The reply has only invalidated the dentry of another directory.
-  if (lookup->name.parent == node && lookup->name.name == name) co_return Status();
-  if (lookup->directory_reply != DirectoryReply::kRetry) {
-    state.lookups.end_retry_at(thread_id, lookup->name);
-    // A lookup without permissions is not from a rename, so a rename's getattr would start a path.
-    if (name.empty() && !lookup->permissions)
-      co_return co_await follow_moves_before_rename(request, node);
-    co_return Status();
-  }
-
-  SystemCall call = co_await state.lookups.obtain_system_call(thread_id);
-  state.lookups.record_retry(thread_id, std::move(call), *lookup);
   // The caller of a lookup may hold the parent's lock.
   if (!name.empty()) co_return Status();
+  const InodeId moved_directory = state.lookups.take_moved_directory(thread_id);
+  const bool begins_retry = lookup && lookup->directory_reply == DirectoryReply::kRetry;
+  if (moved_directory == InodeId() ||
+      (!begins_retry && !KernelStack(co_await read_sleeping_stack(thread_id)).is_path_walk())) {
+    co_return co_await follow_moves_before_rename(request, node);
+  }
   co_return co_await wait_for_relocation(
-      request, state.relocator.relocate_directory(lookup->inode, RelocationScope::kDirectory));
+      request, state.relocator.relocate_directory(moved_directory, RelocationScope::kDirectory));
 }
 
 Task<Status> wait_for_relocation(Request& request, Future<RelocationOutcome> relocation) {

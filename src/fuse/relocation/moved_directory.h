@@ -4,7 +4,7 @@
 // caller holds the parent's. So DirectoryRelocator moves the dentry, and the caller waits for it in
 // a later request, for which it holds no lock. The reply is the first of these that is possible:
 // 1. A symbolic link to its own name, if the call follows that. The readlink waits.
-// 2. ESTALE, if the kernel will repeat the call. The getattr that begins the new attempt waits.
+// 2. ESTALE, if the kernel will repeat the call. The first getattr of the new attempt waits.
 // 3. The directory's node, if the relocator can move it without waiting for a lock.
 // 4. An alias. Every request for it waits; see placeholder_table.h.
 #pragma once

@@ -7,6 +7,7 @@
 #include "fuse/caller/kernel_stack.h"
 #include "fuse/kernel/kernel_request.h"
 #include "fuse/relocation/moved_directory.h"
+#include "fuse/relocation/required_getattr.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -65,8 +66,9 @@ Task<Status> ParentVerifier::verify_parent(Request& request, KernelNodeId id) {
   const uint64_t getattr_index = is_retry ? 0 : directory.getattr_count++;
   const DirectoryLink link = get_known_link(directory);
   if (link.inode == kRootInode || is_snapshot_inode(link.inode)) co_return Status();
-  const bool was_found = found_link && found_link.mapped().inode == link.inode &&
-                         found_link.mapped().entry.directory == link.entry.directory;
+  const bool was_found = found_link && found_link.mapped().link.inode == link.inode &&
+                         found_link.mapped().link.entry.directory == link.entry.directory &&
+                         directory.attribute_timeout_end < found_link.mapped().time;
   if (is_dentry_confirmed(id) &&
       (was_found || request.get_session()->get_cache().has_parent(link.inode, link.entry))) {
     co_return Status();
@@ -98,13 +100,14 @@ Task<Status> ParentVerifier::verify_parent(Request& request, KernelNodeId id) {
   if (needs_retry || state_.relocator.may_be_renamed(id) ||
       !is_use_observable(state_.nodes, call, parents)) {
     // The repeated call begins without locks, and gets the longer timeout.
-    state_.lookups.take_lookups(thread_id);
+    state_.lookups.forget_lookups(thread_id);
     if (expected_retries_.size() >= kMaximumThreadCount) expected_retries_.clear();
     expected_retries_.emplace(thread_id, id);
     // Every other name in a removed directory gives ENOENT.
     co_return make_error(!is_parent_known && stack.is_path_walk() ? ErrorCode::kNotFound
                                                                   : ErrorCode::kStaleInode);
   }
+  for (const KernelNodeId former_parent : parents) co_await require_getattr(request, former_parent);
   former_parents_[thread_id] = std::move(parents);
   co_return Status();
 }
@@ -132,7 +135,7 @@ Task<bool> ParentVerifier::precedes_unleased_search(Request& request, DirectoryL
   co_return KernelStack(co_await read_sleeping_stack(request.get_thread_id())).is_path_walk();
 }
 
-void ParentVerifier::record_found_link(pid_t thread_id, DirectoryLink link) {
+void ParentVerifier::record_found_link(pid_t thread_id, FoundLink link) {
   if (found_links_.size() >= kMaximumThreadCount) found_links_.clear();
   found_links_.insert_or_assign(thread_id, std::move(link));
 }

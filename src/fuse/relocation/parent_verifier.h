@@ -20,6 +20,12 @@ class SystemCall;
 
 class ParentVerifier {
  public:
+  struct FoundLink {
+    DirectoryLink link;
+    // Precedes the reply. With an attribute timeout after it, the search may send no getattr.
+    KernelTime time;
+  };
+
   explicit ParentVerifier(MountState& state) : state_(state) {}
 
   // Must precede the reply to a getattr of the directory `id`. It does not suspend while a lease
@@ -34,15 +40,17 @@ class ParentVerifier {
   // `request`, which has found `link`, will search that directory in the same system call.
   static Task<bool> precedes_unleased_search(Request& request, DirectoryLink link);
   // Follows the reply to that lookup.
-  void record_found_link(pid_t thread_id, DirectoryLink link);
+  void record_found_link(pid_t thread_id, FoundLink link);
   // Follows the reply to each lookup in the directory `id`, and to each successful getattr of it.
   void record_reply(KernelNodeId id);
   // True if a getattr whose caller may hold a lock waits for a relocation.
   [[nodiscard]] bool has_waiting_lock_holder() const { return waiting_lock_holder_count_ > 0; }
-
- private:
   // True if the kernel is known to have the dentry under the parent that the node table has.
   [[nodiscard]] bool is_dentry_confirmed(KernelNodeId id) const;
+
+  void transfer_state(auto& archive);
+
+ private:
   // Returns how long a getattr of `id` lets the relocation wait for locks. That is short if its
   // caller probably holds one. `getattr_index` is its KernelDirectory::getattr_count.
   Duration select_lock_timeout(pid_t thread_id, const SystemCall& call, KernelNodeId id,
@@ -54,7 +62,7 @@ class ParentVerifier {
 
   MountState& state_;
   // Both are indexed by thread id, and concern the thread's next request.
-  absl::flat_hash_map<pid_t, DirectoryLink> found_links_;
+  absl::flat_hash_map<pid_t, FoundLink> found_links_;
   absl::flat_hash_map<pid_t, std::vector<KernelNodeId>> former_parents_;
   // Threads that repeat a call, each with the directory whose getattr has failed.
   absl::flat_hash_set<std::pair<pid_t, KernelNodeId>> expected_retries_;

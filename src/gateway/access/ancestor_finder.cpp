@@ -14,15 +14,16 @@ constexpr int kAncestorSearchAttemptCount = 8;
 // Pointers that were read at different instants can form a path that never existed, so a search
 // fails only after two equal attempts.
 Task<Result<std::optional<InodeId>>> AncestorFinder::find_ancestor(InodeId directory,
-                                                                   Predicate is_selected) {
+                                                                   Predicate is_selected,
+                                                                   ParentMap& path) {
   if (is_snapshot_directory(directory)) directory = get_live_inode(directory);
   ParentMap previous_path;
   for (int attempt = 0; attempt < kAncestorSearchAttemptCount; ++attempt) {
-    ParentMap path;
+    path.clear();
     CO_ASSIGN_OR_RETURN(const std::optional<InodeId> ancestor,
                         co_await follow_parents(directory, is_selected, path));
     if (ancestor || path == previous_path) co_return ancestor;
-    previous_path = std::move(path);
+    previous_path.swap(path);
   }
   co_return make_error(ErrorCode::kConflict);
 }

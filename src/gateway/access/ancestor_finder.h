@@ -15,16 +15,17 @@ class AncestorFinder {
  public:
   // The argument is a live inode.
   using Predicate = std::function<bool(InodeId)>;
+  using ParentMap = absl::flat_hash_map<InodeId, InodeId>;
 
   explicit AncestorFinder(NamespaceReader& reader) : reader_(reader) {}
 
   // Returns the nearest selected one among `directory` and its ancestors, in the live tree or in
   // the snapshot to which it refers. Fails with kNotDirectory also if `directory` was removed.
-  Task<Result<std::optional<InodeId>>> find_ancestor(InodeId directory, Predicate is_selected);
+  // Assigns the pointers that lead to the result to `path`.
+  Task<Result<std::optional<InodeId>>> find_ancestor(InodeId directory, Predicate is_selected,
+                                                     ParentMap& path);
 
  private:
-  using ParentMap = absl::flat_hash_map<InodeId, InodeId>;
-
   // Adds the pointers that it follows to `path`.
   Task<Result<std::optional<InodeId>>> follow_parents(InodeId directory,
                                                       const Predicate& is_selected,

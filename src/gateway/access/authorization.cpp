@@ -65,17 +65,16 @@ Status Authorization::check_access(const Credentials& credentials, const Resolve
 void ExportSet::add_export(const ExportGrant& grant) {
   grants_.push_back(grant);
   restrict_rules(strictest_rules_, grant.rules);
-  available_rights_.allows_changes |= !grant.rules.is_read_only;
-  available_rights_.allows_root |= !grant.rules.squashes_root;
-}
-
-ExportRights ExportSet::limit_rights(ExportRights rights) const {
-  return {rights.allows_changes && available_rights_.allows_changes,
-          rights.allows_root && available_rights_.allows_root};
 }
 
 bool ExportSet::has_only_root_export() const {
   return grants_.size() == 1 && grants_.front().root == kRootInode && refused_roots_.empty();
+}
+
+ExportRootList ExportSet::list_roots() const {
+  ExportRootList roots(refused_roots_.begin(), refused_roots_.end());
+  for (const ExportGrant& grant : grants_) roots.push_back(grant.root);
+  return roots;
 }
 
 bool ExportSet::is_export_root(InodeId directory) const {

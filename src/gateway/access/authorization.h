@@ -65,6 +65,8 @@ class Authorization {
   absl::InlinedVector<ExportGrant, 1> grants_;
 };
 
+using ExportRootList = absl::InlinedVector<InodeId, 4>;
+
 // The exports that one peer may use. The innermost one around a directory applies.
 class ExportSet {
  public:
@@ -77,10 +79,10 @@ class ExportSet {
   [[nodiscard]] bool is_empty() const { return grants_.empty(); }
   // Has each restriction that some export has.
   [[nodiscard]] const ExportRules& get_strictest_rules() const { return strictest_rules_; }
-  // Returns those of `rights` that some export has.
-  [[nodiscard]] ExportRights limit_rights(ExportRights rights) const;
   // True if the only export is that of the whole file system.
   [[nodiscard]] bool has_only_root_export() const;
+  // Includes the refused roots.
+  [[nodiscard]] ExportRootList list_roots() const;
   // True also for a refused root.
   [[nodiscard]] bool is_export_root(InodeId directory) const;
   // Returns nullptr if the peer may not use the export.
@@ -92,7 +94,6 @@ class ExportSet {
   absl::InlinedVector<ExportGrant, 1> grants_;
   std::vector<InodeId> refused_roots_;
   ExportRules strictest_rules_ = kUnrestrictedRules;
-  ExportRights available_rights_;
 };
 
 }  // namespace reelfs::gateway

@@ -1,6 +1,7 @@
 #include "gateway/access/authorizer.h"
 
 #include "gateway/request_validation.h"
+#include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
 namespace reelfs::gateway {
@@ -10,31 +11,51 @@ constexpr int kLinkSearchAttemptCount = 8;
 
 }  // namespace
 
-Task<Result<Authorization>> Authorizer::authorize_directory(const ExportSet& exports,
-                                                            InodeId directory) {
+Task<Result<Authorization>> Authorizer::authorize_directory(
+    const ExportSet& exports, InodeId directory, std::optional<TimePoint> earliest_confirmation) {
   if (exports.has_only_root_export()) co_return exports.authorize_root(kRootInode);
   // The search compares live inodes, so it would miss an exported snapshot.
   if (exports.is_export_root(directory)) co_return exports.authorize_root(directory);
+  if (cache_.is_recent_non_directory(directory)) co_return make_error(ErrorCode::kNotDirectory);
+  std::shared_ptr<ExportCache::Table> table;
+  if (earliest_confirmation && !is_snapshot_inode(directory)) {
+    table = cache_.find_table(exports);
+    if (table && table->contains(directory) &&
+        co_await cache_.confirm_table(exports, *table, *earliest_confirmation)) {
+      record_coverage("export_cache.hit");
+      co_return exports.authorize_root(table->at(directory));
+    }
+  }
+  AncestorFinder::ParentMap path;
   CO_ASSIGN_OR_RETURN(const std::optional<InodeId> root,
                       co_await ancestor_finder_.find_ancestor(
-                          directory, std::bind_front(&ExportSet::is_export_root, &exports)));
-  co_return root ? exports.authorize_root(*root) : Authorization();
+                          directory, std::bind_front(&ExportSet::is_export_root, &exports), path));
+  if (!root) co_return Authorization();
+  // A table whose key was recalled meanwhile is never found again.
+  if (table) {
+    for (const auto& [inode, parent] : path) cache_.store_entry(*table, inode, *root);
+  }
+  co_return exports.authorize_root(*root);
 }
 
-// A file may have left a directory before that was moved or removed. A result without `rights` is
-// therefore final only if the next attempt finds no new directory, or the same exports.
+// A file may have left a directory before that was moved or removed. A result without `export_root`
+// is therefore final only if the next attempt finds no new directory, or the same exports.
 Task<Result<Authorization>> Authorizer::authorize_file(const ExportSet& exports, InodeId inode,
-                                                       ExportRights rights,
-                                                       std::optional<InodeId> assumed_directory) {
+                                                       InodeId export_root,
+                                                       TimePoint earliest_confirmation) {
   if (exports.has_only_root_export()) co_return exports.authorize_root(kRootInode);
-  FileQuery query{exports, inode, exports.limit_rights(rights), assumed_directory};
+  FileQuery query{exports, inode, export_root, earliest_confirmation};
   Authorization previous;
   for (int attempt = 0; attempt < kLinkSearchAttemptCount; ++attempt) {
     const size_t directory_count = query.directories.size();
     Result<Authorization> result = co_await authorize_links(query);
     if (!has_error(result, ErrorCode::kStaleInode)) CO_RETURN_IF_ERROR(result);
     Authorization current = result.value_or(Authorization());
-    if (current.has_rights(query.rights) || query.directories.size() == directory_count ||
+    if (current.has_root(export_root)) {
+      current.restrict_grants(*exports.find_rules(export_root));
+      co_return current;
+    }
+    if (query.directories.size() == directory_count ||
         (!current.is_empty() && std::ranges::equal(current.get_grants(), previous.get_grants()))) {
       co_return result;
     }
@@ -63,7 +84,7 @@ Task<Result<metadata::LinkPage>> Authorizer::read_links(InodeId inode, LinkId fi
 Task<Result<Authorization>> Authorizer::authorize_links(FileQuery& query) {
   Authorization authorization;
   bool has_directory = false;
-  for (std::optional link = LinkId(); link && !authorization.has_rights(query.rights);) {
+  for (std::optional link = LinkId(); link && !authorization.has_root(query.export_root);) {
     CO_ASSIGN_OR_RETURN(const metadata::LinkPage page, co_await read_links(query.inode, *link));
     std::vector<Task<>> searches;
     for (const InodeId directory : page.directories) {
@@ -86,12 +107,9 @@ Task<Result<Authorization>> Authorizer::authorize_links(FileQuery& query) {
 
 Task<> Authorizer::authorize_link_directory(FileQuery& query, InodeId directory) {
   Result<Authorization>& result = query.directories.at(directory);
-  if (const auto searched = directory == InodeId() ? query.assumed_directory : directory) {
-    result = co_await authorize_directory(query.exports, *searched);
-    co_return;
-  }
-  result->add_grants(query.exports.get_grants());
-  result->restrict_grants(query.exports.get_strictest_rules());
+  result = co_await authorize_directory(query.exports,
+                                        directory == InodeId() ? query.export_root : directory,
+                                        query.earliest_confirmation);
 }
 
 }  // namespace reelfs::gateway

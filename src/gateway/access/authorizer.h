@@ -4,6 +4,7 @@
 
 #include "gateway/access/ancestor_finder.h"
 #include "gateway/access/authorization.h"
+#include "gateway/access/export_cache.h"
 #include "metadata/links/messages.h"
 #include "metadata/refusals.h"
 
@@ -14,25 +15,29 @@ namespace reelfs::gateway {
 class Authorizer {
  public:
   Authorizer(ShardRouter& router, metadata::DirectoryRouter& directory_router,
-             NamespaceReader& reader)
-      : router_(router), directory_router_(directory_router), ancestor_finder_(reader) {}
+             NamespaceReader& reader, LeaseBroker& broker, MapLease& map_lease)
+      : router_(router),
+        directory_router_(directory_router),
+        ancestor_finder_(reader),
+        cache_(router, broker, map_lease) {}
 
   // Returns the innermost export around `directory`, in the live tree or in the snapshot to which
-  // it refers. Fails with kNotDirectory also if `directory` was removed.
-  Task<Result<Authorization>> authorize_directory(const ExportSet& exports, InodeId directory);
+  // it refers. Fails with kNotDirectory also if `directory` was removed. See
+  // ExportCache::confirm_table for `earliest_confirmation`; std::nullopt bypasses the cache.
+  Task<Result<Authorization>> authorize_directory(const ExportSet& exports, InodeId directory,
+                                                  std::optional<TimePoint> earliest_confirmation);
 
-  // Returns the exports around the links of the live `inode`, or as many as `rights` need. Fails
-  // with kStaleInode if it is reclaimed, or if the directory of its last link was removed.
-  //
-  // A link that is not recorded yet is taken to be in `assumed_directory`. Without that, it is in
-  // every export, with the restrictions of all.
+  // Returns the exports around the links of the live `inode`. The search ends at a link in the
+  // export at `export_root`, whose restrictions then apply to all. An unrecorded link is in that.
+  // Fails with kStaleInode if `inode` is reclaimed, or the directory of its last link was removed.
   Task<Result<Authorization>> authorize_file(const ExportSet& exports, InodeId inode,
-                                             ExportRights rights,
-                                             std::optional<InodeId> assumed_directory);
+                                             InodeId export_root, TimePoint earliest_confirmation);
 
   // A front end refuses a mutation only through this, because an export may have allowed another
   // copy of it. Succeeds if that copy has succeeded, whose reply the mutation then replays.
   Task<Status> record_refusal(metadata::RefuseRequest refusal);
+
+  [[nodiscard]] ExportCache& get_cache() { return cache_; }
 
  private:
   // The result of authorize_directory for each directory of a link.
@@ -41,8 +46,8 @@ class Authorizer {
   struct FileQuery {
     const ExportSet& exports;
     InodeId inode;
-    ExportRights rights;
-    std::optional<InodeId> assumed_directory;
+    InodeId export_root;
+    TimePoint earliest_confirmation;
     LinkAuthorizations directories;
   };
 
@@ -55,6 +60,7 @@ class Authorizer {
   ShardRouter& router_;
   metadata::DirectoryRouter& directory_router_;
   AncestorFinder ancestor_finder_;
+  ExportCache cache_;
 };
 
 }  // namespace reelfs::gateway

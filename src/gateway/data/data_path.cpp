@@ -45,13 +45,14 @@ DataPath::DataPath(ShardRouter& router, chunk::ChunkClient& chunk_client,
         return router.call_leader(get_home_shard(request.inode), request);
       }) {}
 
-Task<Result<OpenResponse>> DataPath::open_file(OpenRequest request) {
+Task<Result<OpenResponse>> DataPath::open_file(OpenRequest request, InodeId* link_directory) {
   const bool is_readable = (request.access_mask & (kAccessRead | kAccessExecute)) != 0;
   const ReadLayoutRequest layout_request{.inode = request.inode,
                                          .length = is_readable ? kMaximumTransferSize : 0,
                                          .is_inline_only = true};
   CO_ASSIGN_OR_RETURN(FileLayout layout, co_await layouts_.read_value(layout_request));
   const Attributes& attributes = layout.attributes;
+  if (link_directory != nullptr) *link_directory = layout.link_directory;
   if (attributes.link_count == 0 && !request.is_already_held) {
     co_return make_error(ErrorCode::kStaleInode);
   }
@@ -59,6 +60,7 @@ Task<Result<OpenResponse>> DataPath::open_file(OpenRequest request) {
                                   request.access_mask));
   OpenResponse response{attributes, issue_open_token(router_.get_map(), request.session,
                                                      request.inode, request.access_mask)};
+  response.lacks_extended_attributes = layout.lacks_extended_attributes;
   if (is_readable && layout.range.inline_data.size() == attributes.size) {
     response.content = std::move(layout.range.inline_data);
   }

@@ -17,7 +17,8 @@ class DataPath {
   DataPath(ShardRouter& router, chunk::ChunkClient& chunk_client,
            const metadata::file::Options& options);
 
-  Task<Result<OpenResponse>> open_file(OpenRequest request);
+  // Assigns FileLayout::link_directory to `link_directory`, unless that is null.
+  Task<Result<OpenResponse>> open_file(OpenRequest request, InodeId* link_directory);
   Task<Result<ReadResponse>> read_file(ReadRequest request);
   Task<Result<WriteResponse>> write_file(WriteRequest request);
   Task<Result<DataLocations>> locate_data(LocateDataRequest request);

@@ -10,12 +10,24 @@ namespace {
 
 // Renewals share a confirmation. A client would probe a connection that is silent for twice this.
 constexpr Duration kConfirmationInterval = 20ms;
+constexpr Duration kRegistrationReleaseTimeout = 500ms;
+// In keys and recalls.
+constexpr size_t kReleaseBatchSize = 256;
 constexpr size_t kRegistryCandidateCount = 16;
 constexpr size_t kMaximumEndedIncarnationCount = 4096;
-constexpr size_t kMaximumValueBytes = size_t{32} << 20;
+// A key needs several times the memory of a grant.
+constexpr size_t kMaximumKeyCount = size_t{1} << 18;
+// Bounds the delay of one request. A holder's keys can be far apart, so the limits can be exceeded
+// by a few keys meanwhile.
+constexpr size_t kMinimumEvictionVisitCount = 1024;
+constexpr size_t kEvictionVisitsPerHolder = 4;
 // A client that is idle for longer, or has more unacknowledged recalls, loses its cache.
 constexpr Duration kHolderRetention = 60min;
 constexpr size_t kMaximumRecallsOfIdleHolder = 1024;
+
+Error make_stopping_error() {
+  return {ErrorCode::kUnavailable, "the node is stopping, and grants no lease"};
+}
 
 uint32_t hash_lease_key(const LeaseKey& key) { return compute_crc32c(encode_value(key)); }
 
@@ -25,6 +37,7 @@ LeaseBroker::LeaseBroker(ShardRouter& router, const metadata::Options& options)
     : router_(router),
       holder_limit_(options.lease_holder_limit),
       grant_limit_(options.lease_limit),
+      value_byte_limit_(options.leased_value_bytes),
       id_{router.get_own_node(), router.get_endpoint().get_lane().value()} {
   router_.get_endpoint().register_handler<metadata::RecallKeyRequest>(
       PeerRole::kNode, [this](metadata::RecallKeyRequest request, rpc::CallContext) {
@@ -42,8 +55,13 @@ Task<Result<RecallBatch>> LeaseBroker::renew_lease(RenewLeaseRequest request,
   const TimePoint arrival_time = get_loop().get_time();
   acknowledge_recalls({request.holder, request.acknowledged_count});
   if (!has_holder(request.holder) || !is_bug_planted("lease.renewal_skips_confirmation")) {
-    CO_RETURN_IF_ERROR(co_await request_confirmation().get_value());
+    renewing_holders_.push_back(request.holder.id);
+    CO_ASSIGN_OR_RETURN(const metadata::BrokerIncarnation incarnation,
+                        co_await request_confirmation().get_value());
+    // The registry lists the holder only under that incarnation.
+    if (incarnation != id_.incarnation) co_return make_error(ErrorCode::kUnavailable);
   }
+  if (is_stopping_) co_return make_error(make_stopping_error());
   if (!holders_.contains(request.holder.id)) {
     if (holders_.size() >= holder_limit_) remove_holders(Duration());
     if (holders_.size() >= holder_limit_) {
@@ -57,13 +75,26 @@ Task<Result<RecallBatch>> LeaseBroker::renew_lease(RenewLeaseRequest request,
   holder.send_recalls = std::move(send_recalls);
   if (is_bug_planted("lease.renewal_omits_recalls"))
     co_return RecallBatch{holder.recalls.epoch, holder.recalls.first_index};
-  co_return holder.recalls;
+  RecallBatch batch = holder.recalls;
+  if (router_.get_map().feature_version >= kFeatureVersion4)
+    batch.registration = {id_.registry_shard, id_.incarnation.value};
+  co_return batch;
+}
+
+Task<Result<rpc::Empty>> LeaseBroker::forward_release(ReleaseLeaseRequest request) {
+  const auto [shard, incarnation] = request.registration;
+  if (router_.get_map().find_shard(shard) == nullptr || shard == kControllerShard)
+    co_return make_error(ErrorCode::kInvalidArgument, "registry_shard={} is unknown", shard);
+  co_return co_await router_.call_leader(
+      shard,
+      metadata::ReleaseHolderRequest{metadata::BrokerIncarnation(incarnation), request.holder.id},
+      kLeaseDuration);
 }
 
 void LeaseBroker::acknowledge_recalls(const AcknowledgeRecallsRequest& request) {
   Holder* holder = find_holder(request.holder);
   if (holder == nullptr) return;
-  auto& [epoch, first_index, keys] = holder->recalls;
+  auto& [epoch, first_index, keys, registration] = holder->recalls;
   const uint64_t count = request.is_final
                              ? holder->get_recall_count()
                              : std::min(request.acknowledged_count, holder->get_recall_count());
@@ -75,9 +106,29 @@ void LeaseBroker::acknowledge_recalls(const AcknowledgeRecallsRequest& request) 
   if (request.is_final) holders_.erase(request.holder.id);
 }
 
+Task<> LeaseBroker::release_registration() {
+  is_stopping_ = true;
+  if (!is_registered()) co_return;
+  const metadata::FenceBrokerRequest release{.broker = id_, .is_forced = true, .is_released = true};
+  while (!keys_.empty()) {
+    // Between the batches, the lane serves requests and empties its send buffers.
+    for (size_t count = 0; count < kReleaseBatchSize && !keys_.empty();) {
+      count += 1 + keys_.begin()->second.holders.size();
+      revoke_key(keys_.begin()->first);
+    }
+    co_await sleep_for(Duration());
+  }
+  if (!is_bug_planted("lease.release_skips_wait")) co_await wait_for_revocations(nullptr);
+  // A confirmation in flight may have replaced id_, which forgets keys without recalling them.
+  if (id_ != release.broker) co_return;
+  record_coverage("lease.registration_released");
+  static_cast<void>(co_await router_.call_leader(release.broker.registry_shard, release,
+                                                 kRegistrationReleaseTimeout));
+}
+
 bool LeaseBroker::accept_grant(const ReadStart& start, const LeaseKey& key,
                                std::span<const ShardId> shards) {
-  if (start.broker != id_) return false;
+  if (start.broker != id_ || is_stopping_) return false;
   const auto was_recalled = [&](uint32_t hash) {
     return last_recall_counts_[hash % kRecallBucketCount] > start.recall_count;
   };
@@ -86,10 +137,12 @@ bool LeaseBroker::accept_grant(const ReadStart& start, const LeaseKey& key,
     record_coverage("lease.shard_grant_overtaken");
     if (!is_bug_planted("lease.gateway_keeps_overtaken_grant")) return false;
   }
+  evict_values();
   evict_keys();
-  auto& known_shards = keys_[key].shards;
+  HeldKey& held = keys_[key];
+  record_value_use(key, held);
   for (const ShardId shard : shards) {
-    if (std::ranges::count(known_shards, shard) == 0) known_shards.push_back(shard);
+    if (std::ranges::count(held.shards, shard) == 0) held.shards.push_back(shard);
   }
   return true;
 }
@@ -110,12 +163,16 @@ std::vector<EntryName> LeaseBroker::list_ungranted_subdirectories(InodeId direct
 std::optional<LeaseGrant> LeaseBroker::grant_keys(LeaseHolder holder,
                                                   std::span<const LeaseKey> keys,
                                                   LeaseGrant grant) {
-  const Holder* state = find_holder(holder);
+  Holder* state = find_holder(holder);
   // In a damaged tree, an inode's type can differ from that under which it was leased.
   const auto is_held = [this](const LeaseKey& key) { return keys_.contains(key); };
   if (state == nullptr || !std::ranges::all_of(keys, is_held)) return std::nullopt;
   for (const LeaseKey& key : keys) {
-    if (keys_.at(key).holders.insert(holder.id).second) ++grant_count_;
+    HeldKey& held = keys_.at(key);
+    record_value_use(key, held);
+    if (!held.holders.insert(holder.id).second) continue;
+    ++grant_count_;
+    ++state->key_count;
   }
   grant.recall_count = state->get_recall_count();
   evict_keys();
@@ -130,8 +187,9 @@ LeaseBroker::Holder* LeaseBroker::find_holder(LeaseHolder holder) const {
 
 Future<Result<metadata::BrokerIncarnation>> LeaseBroker::request_confirmation() {
   if (!next_confirmation_) next_confirmation_.emplace();
+  auto confirmation = *next_confirmation_;
   renewal_arrivals_.notify_all();
-  return *next_confirmation_;
+  return confirmation;
 }
 
 Task<bool> LeaseBroker::confirm_values(Duration timeout) {
@@ -150,14 +208,21 @@ Task<> LeaseBroker::run_confirmations() {
   while (true) {
     if (!next_confirmation_) co_await renewal_arrivals_.wait();
     const auto confirmation = std::exchange(next_confirmation_, std::nullopt).value();
+    std::optional holders = std::exchange(renewing_holders_, {});
+    if (router_.get_map().feature_version < kFeatureVersion4) holders.reset();
     has_waiting_read_ = false;
+    // A confirmation would replace the released registration.
+    if (is_stopping_) {
+      confirmation.set_value(make_error(make_stopping_error()));
+      continue;
+    }
     const TimePoint start_time = get_loop().get_time();
     metadata::BrokerId id = id_;
     const uint64_t recovery_nonce = router_.get_map().recovery_nonce;
     if (recovery_nonce != registered_recovery_nonce) id.incarnation = {};
     if (!has_registry) id.registry_shard = choose_registry_shard();
-    const Result<metadata::BrokerIncarnation> incarnation =
-        co_await router_.call_leader(id.registry_shard, metadata::ConfirmBrokerRequest{id});
+    const Result<metadata::BrokerIncarnation> incarnation = co_await router_.call_leader(
+        id.registry_shard, metadata::ConfirmBrokerRequest{id, std::move(holders)});
     has_registry = incarnation.has_value();
     if (incarnation && *incarnation != id_.incarnation) {
       if (ended_incarnations_.size() >= kMaximumEndedIncarnationCount) ended_incarnations_.clear();
@@ -167,10 +232,12 @@ Task<> LeaseBroker::run_confirmations() {
       registered_recovery_nonce = recovery_nonce;
       holders_.clear();
       keys_.clear();
+      keys_with_values_.clear();
       grant_count_ = 0;
       queued_recall_count_ = 0;
       values_ = {};
     }
+    if (incarnation) confirmation_start_time_ = start_time;
     confirmation.set_value(incarnation);
     if (start_time >= next_holder_removal_time_) {
       next_holder_removal_time_ = start_time + kHolderRetention / 4;
@@ -262,12 +329,19 @@ void LeaseBroker::revoke_key(LeaseKey key) {
   const auto node = keys_.extract(key);
   if (!node) return;
   values_.erase_key(key);
-  grant_count_ -= node.mapped().holders.size();
+  if (const auto position = node.mapped().value_position) keys_with_values_.erase(*position);
+  recall_from_holders(std::move(key), node.mapped().holders);
+}
+
+void LeaseBroker::recall_from_holders(LeaseKey key, const absl::btree_set<LeaseHolderId>& holders) {
+  grant_count_ -= holders.size();
   std::vector<ExpectedAcknowledgment> expected;
-  for (const LeaseHolderId id : node.mapped().holders) {
+  for (const LeaseHolderId id : holders) {
     const auto iterator = holders_.find(id);
     if (iterator == holders_.end()) continue;
     Holder& holder = *iterator->second;
+    // A removed holder leaves its id in the keys, and can return with it.
+    if (holder.key_count > 0) --holder.key_count;
     holder.send_recalls({holder.recalls.epoch, holder.get_recall_count(), {key}});
     holder.recalls.keys.push_back(key);
     ++queued_recall_count_;
@@ -296,15 +370,58 @@ Task<> LeaseBroker::wait_for_acknowledgments(LeaseKey key,
   revocations_.erase(revocation);
 }
 
-// Hits in clients do not reach the broker, so it evicts keys in turn, whatever their use.
-void LeaseBroker::evict_keys() {
-  while (std::max(grant_count_, keys_.size()) > grant_limit_ ||
-         values_.get_byte_count() > kMaximumValueBytes) {
-    const auto next = keys_.upper_bound(last_evicted_key_);
-    last_evicted_key_ = (next != keys_.end() ? next : keys_.begin())->first;
-    record_coverage("lease.evicted_by_broker");
-    revoke_key(last_evicted_key_);
+void LeaseBroker::record_value_use(const LeaseKey& key, HeldKey& held) {
+  if (held.value_position) {
+    keys_with_values_.splice(keys_with_values_.end(), keys_with_values_, *held.value_position);
+  } else {
+    held.value_position = keys_with_values_.insert(keys_with_values_.end(), key);
   }
+}
+
+// The holders have their own copies, so they keep the key.
+void LeaseBroker::evict_values() {
+  while (!keys_with_values_.empty() &&
+         (values_.get_byte_count() > value_byte_limit_ || should_force_path("lease.evict_value"))) {
+    keys_.at(keys_with_values_.front()).value_position.reset();
+    values_.erase_key(keys_with_values_.front());
+    keys_with_values_.pop_front();
+    record_coverage("lease.value_evicted_by_broker");
+  }
+}
+
+// Hits in clients do not reach the broker, so it visits the keys in turn, whatever their use. Only
+// the holder with the most keys loses them. A key without holders is dropped, unless the gateway
+// itself uses it.
+void LeaseBroker::evict_keys() {
+  const auto exceeds_limit = [this] {
+    return grant_count_ > grant_limit_ || keys_.size() > std::min(grant_limit_, kMaximumKeyCount);
+  };
+  // On average, the largest holder has at least one of every holders_.size() keys.
+  const size_t visit_limit =
+      kMinimumEvictionVisitCount + (kEvictionVisitsPerHolder * holders_.size());
+  for (size_t visit_count = 0; visit_count < visit_limit && exceeds_limit(); ++visit_count) {
+    const auto next = keys_.upper_bound(last_evicted_key_);
+    auto& [key, held] = *(next != keys_.end() ? next : keys_.begin());
+    last_evicted_key_ = key;
+    grant_count_ -=
+        absl::erase_if(held.holders, [this](LeaseHolderId id) { return !holders_.contains(id); });
+    if (const LeaseHolderId holder = choose_evicted_holder(); held.holders.erase(holder) > 0) {
+      record_coverage("lease.evicted_by_broker");
+      recall_from_holders(key, {holder});
+    }
+    if (held.holders.empty() && key.scope != LeaseScope::kSubtree) revoke_key(key);
+  }
+}
+
+LeaseHolderId LeaseBroker::choose_evicted_holder() {
+  if (remaining_visit_count_ == 0) {
+    remaining_visit_count_ = holders_.size() + 1;
+    std::pair<size_t, LeaseHolderId> largest;
+    for (const auto& [id, holder] : holders_) largest = std::max(largest, {holder->key_count, id});
+    evicted_holder_ = largest.second;
+  }
+  --remaining_visit_count_;
+  return evicted_holder_;
 }
 
 void LeaseBroker::remove_holders(Duration minimum_idle_time) {

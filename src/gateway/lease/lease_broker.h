@@ -7,6 +7,7 @@
 
 #include <array>
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <span>
@@ -38,6 +39,11 @@ class LeaseBroker {
   // Fails with kUnavailable at the limit of holders; the client then reads without its cache.
   Task<Result<RecallBatch>> renew_lease(RenewLeaseRequest request, RecallSender send_recalls);
   void acknowledge_recalls(const AcknowledgeRecallsRequest& request);
+  // Passes the release on to the registry of another broker.
+  Task<Result<rpc::Empty>> forward_release(ReleaseLeaseRequest request);
+  // Grants nothing from now on, recalls all keys, and ends the registration, so that no change
+  // waits for this broker's leases after the process has exited.
+  Task<> release_registration();
 
   [[nodiscard]] bool has_holder(LeaseHolder holder) const { return find_holder(holder) != nullptr; }
   // False until the first confirmation. Keys may be requested only after it.
@@ -48,6 +54,10 @@ class LeaseBroker {
   Future<Result<metadata::BrokerIncarnation>> request_confirmation();
   // Returns true if a confirmation shows within `timeout` that the values were current at the call.
   Task<bool> confirm_values(Duration timeout);
+  // Of the last successful one. For kLeaseDuration from then, nothing that a held
+  // LeaseScope::kSubtree key covers can change, even if the broker is fenced.
+  [[nodiscard]] TimePoint get_confirmation_start_time() const { return confirmation_start_time_; }
+  [[nodiscard]] bool holds_key(const LeaseKey& key) const { return keys_.contains(key); }
 
   [[nodiscard]] ReadStart begin_read() const { return {id_, recall_count_}; }
   // Records that `shards` have granted `key`. Returns false if a recall may have overtaken the
@@ -74,6 +84,7 @@ class LeaseBroker {
     // The unacknowledged ones.
     RecallBatch recalls{LeaseEpoch(get_loop().generate_random())};
     uint64_t acknowledged_count = 0;
+    size_t key_count = 0;
     TimePoint expiry;
     RecallSender send_recalls;
     WaitList acknowledgments;
@@ -82,6 +93,8 @@ class LeaseBroker {
   struct HeldKey {
     absl::InlinedVector<ShardId, 2> shards;
     absl::btree_set<LeaseHolderId> holders;
+    // In keys_with_values_.
+    std::optional<std::list<LeaseKey>::iterator> value_position;
   };
 
   struct ExpectedAcknowledgment {
@@ -102,18 +115,28 @@ class LeaseBroker {
   // Waits for the revocations of `key` that are in progress, or for all if it is null.
   Task<> wait_for_revocations(const LeaseKey* key);
   void revoke_key(LeaseKey key);
+  // Requires that `holders` were just removed from HeldKey::holders.
+  void recall_from_holders(LeaseKey key, const absl::btree_set<LeaseHolderId>& holders);
   Task<> wait_for_acknowledgments(LeaseKey key, std::vector<ExpectedAcknowledgment> expected);
+  void record_value_use(const LeaseKey& key, HeldKey& held);
+  void evict_values();
   void evict_keys();
+  LeaseHolderId choose_evicted_holder();
   void remove_holders(Duration minimum_idle_time);
 
   ShardRouter& router_;
   size_t holder_limit_;
   size_t grant_limit_;
+  size_t value_byte_limit_;
   metadata::BrokerId id_;
+  bool is_stopping_ = false;
   // The earlier incarnations of this process, with the end of their clients' leases.
   absl::flat_hash_map<metadata::BrokerIncarnation, TimePoint> ended_incarnations_;
   // Set while renewals wait for a confirmation that has not started.
   std::optional<Future<Result<metadata::BrokerIncarnation>>> next_confirmation_;
+  TimePoint confirmation_start_time_ = TimePoint::min();
+  // The holders of those renewals.
+  std::vector<LeaseHolderId> renewing_holders_;
   WaitList renewal_arrivals_;
   // Unlike a renewal, a read makes the next confirmation start as soon as the previous one ends.
   bool has_waiting_read_ = false;
@@ -126,7 +149,12 @@ class LeaseBroker {
   // The sum of the sizes of HeldKey::holders.
   size_t grant_count_ = 0;
   LeaseKey last_evicted_key_;
+  // The holder with the most keys, and the visits of keys until that is determined again.
+  LeaseHolderId evicted_holder_;
+  size_t remaining_visit_count_ = 0;
   LeasedValues values_;
+  // The keys that may have values. The least recently used is first.
+  std::list<LeaseKey> keys_with_values_;
   // The keys that clients may still use after their revocation.
   std::multimap<LeaseKey, Future<rpc::Empty>> revocations_;
   // The recalls from shards, and that count at the last recall by a hash of the key or the shard.

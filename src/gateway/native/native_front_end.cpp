@@ -1,6 +1,7 @@
 #include "gateway/native/native_front_end.h"
 
 #include "gateway/access/client_access.h"
+#include "gateway/native/acl_stripping.h"
 #include "gateway/native/directory_name.h"
 #include "protocol/export_operations.h"
 #include "topology/revocation_query.h"
@@ -34,15 +35,27 @@ Task<Result<Response>> convert_response(ClientAccess access, Task<Result<Respons
   co_return response;
 }
 
-Task<Result<ClusterFeatures>> get_cluster_features(const ShardRouter& router) {
+template <typename Response>
+Task<Result<Response>> convert_for_previous_release(Task<Result<Response>> task) {
+  Result<Response> response = co_await task;
+  if (response) strip_response_acls(*response);
+  if constexpr (std::is_same_v<Response, OpenResponse>) {
+    if (response) response->lacks_extended_attributes = false;
+  }
+  co_return response;
+}
+
+Task<Result<ClusterFeatures>> get_cluster_features(const ShardRouter& router,
+                                                   rpc::CallContext call) {
+  const bool uses_version_4 =
+      router.get_map().feature_version >= kFeatureVersion4 && !call.is_from_previous_release();
   co_return ClusterFeatures{
       .has_wide_times = true,
       .has_held_directories = true,
       .has_leases = true,
       .upload_size = select_upload_size(router.get_map()),
-      .fingerprint = router.get_map().feature_version >= kFeatureVersion4
-                         ? static_cast<uint32_t>(router.get_map().cluster_id.value)
-                         : 0};
+      .fingerprint = uses_version_4 ? static_cast<uint32_t>(router.get_map().cluster_id.value) : 0,
+      .has_acls = uses_version_4};
 }
 
 // Returns the part of a request that is measured.
@@ -84,6 +97,12 @@ auto start_request(Gateway& gateway, Request request, [[maybe_unused]] const Cli
   return gateway.execute_request(std::move(request));
 }
 
+Task<Result<RecallBatch>> omit_registration(Task<Result<RecallBatch>> renewal) {
+  Result<RecallBatch> batch = co_await renewal;
+  if (batch) batch->registration.reset();
+  co_return batch;
+}
+
 auto start_request(Gateway& gateway, RenewLeaseRequest request, const ClientAccess* access,
                    rpc::CallContext call) {
   auto send_recalls = [access = access != nullptr ? std::optional(*access) : std::nullopt,
@@ -93,7 +112,57 @@ auto start_request(Gateway& gateway, RenewLeaseRequest request, const ClientAcce
     // The next renewal returns the recalls of a lost message.
     static_cast<void>(path.try_send_message(recalls));
   };
-  return gateway.renew_lease(request, std::move(send_recalls));
+  auto renewal = gateway.get_broker().renew_lease(request, std::move(send_recalls));
+  if (call.is_from_previous_release()) return omit_registration(std::move(renewal));
+  return renewal;
+}
+
+TimePoint find_earliest_confirmation(Authorizer& authorizer, rpc::CallContext call) {
+  return authorizer.get_cache().use_recent_confirmation(call.clock_agreement_time);
+}
+
+// The shard answers for a removed inode. A snapshot is checked when it is entered.
+Task<Status> check_inode_is_exported(Authorizer& authorizer, const ClientAccess& access,
+                                     InodeId inode, bool is_file, rpc::CallContext call) {
+  if (is_snapshot_inode(inode) && (is_file || !is_snapshot_directory(inode))) co_return Status();
+  const ExportSet& exports = access.get_exports();
+  const TimePoint earliest_confirmation = find_earliest_confirmation(authorizer, call);
+  Task<Result<Authorization>> search =
+      is_file ? authorizer.authorize_file(exports, inode, access.get_export_root(),
+                                          earliest_confirmation)
+              : authorizer.authorize_directory(exports, inode, earliest_confirmation);
+  const Result<Authorization> authorization = co_await search;
+  if (has_error(authorization, is_file ? ErrorCode::kStaleInode : ErrorCode::kNotDirectory))
+    co_return Status();
+  CO_RETURN_IF_ERROR(authorization);
+  if (!authorization->is_empty()) co_return Status();
+  co_return make_error(ErrorCode::kStaleInode, "inode {} has left the export", inode);
+}
+
+// The open's own read names a directory of the file, which the export cache usually has. The open
+// has no effect, so its response is discarded if the file is outside the export.
+Task<Result<OpenResponse>> open_exported_file(Gateway& gateway, OpenRequest request,
+                                              ClientAccess access, rpc::CallContext call) {
+  Authorizer& authorizer = gateway.get_authorizer();
+  const InodeId inode = request.inode;
+  InodeId directory;
+  Result<OpenResponse> response = co_await gateway.execute_request(std::move(request), &directory);
+  if (is_snapshot_inode(inode) || metadata::has_transient_error(response)) co_return response;
+  if (directory != InodeId()) {
+    const Result<Authorization> authorization = co_await authorizer.authorize_directory(
+        access.get_exports(), directory, find_earliest_confirmation(authorizer, call));
+    if (authorization && !authorization->is_empty()) co_return response;
+  }
+  CO_RETURN_IF_ERROR(
+      co_await check_inode_is_exported(authorizer, access, inode, /*is_file=*/true, call));
+  co_return response;
+}
+
+auto start_request(Gateway& gateway, OpenRequest request, const ClientAccess* access,
+                   rpc::CallContext call) {
+  if (access == nullptr || !access->is_confined())
+    return gateway.execute_request(std::move(request));
+  return open_exported_file(gateway, std::move(request), *access, call);
 }
 
 ExportSet get_peer_exports(const ClientAccess* access) {
@@ -107,8 +176,8 @@ Task<Result<Attributes>> read_exported_parent(Gateway& gateway, InodeId inode, E
   CO_ASSIGN_OR_RETURN(const Attributes child,
                       co_await gateway.execute_request(GetAttributesRequest{inode}));
   if (child.type != FileType::kDirectory) co_return make_error(ErrorCode::kNotDirectory);
-  const Result<Authorization> authorization =
-      co_await gateway.get_authorizer().authorize_directory(exports, child.parent);
+  const Result<Authorization> authorization = co_await gateway.get_authorizer().authorize_directory(
+      exports, child.parent, get_loop().get_time());
   if (!has_error(authorization, ErrorCode::kNotDirectory)) CO_RETURN_IF_ERROR(authorization);
   if (!authorization || authorization->is_empty()) co_return make_error(ErrorCode::kStaleInode);
   co_return co_await gateway.execute_request(GetAttributesRequest{child.parent});
@@ -236,13 +305,13 @@ concept DirectoryRequest = requires(Request request) { get_operation(request).en
                            std::is_same_v<Request, ListExtendedAttributesRequest> ||
                            std::is_same_v<Request, SetExtendedAttributeRequest>;
 
-// The requests that can give access to the content of a file without an open token.
+// The requests that can give access to the content of a file without an open token, except
+// OpenRequest, which open_exported_file checks.
 template <typename Request>
-concept FileRequest = std::is_same_v<Request, OpenRequest> ||
-                      std::is_same_v<Request, LinkRequest> || requires(Request request) {
-                        request.token;
-                        request.credentials;
-                      };
+concept FileRequest = std::is_same_v<Request, LinkRequest> || requires(Request request) {
+  request.token;
+  request.credentials;
+};
 
 // Returns the field with the file whose links must be in the export. An open token keeps its
 // rights. The requests for the attributes and locks of an open file have none, so they need only
@@ -259,26 +328,10 @@ const InodeId* find_unopened_file([[maybe_unused]] const Request& request) {
   return nullptr;
 }
 
-// The shard answers for a removed inode. A snapshot is checked when it is entered.
-Task<Status> check_inode_is_exported(Authorizer& authorizer, const ClientAccess& access,
-                                     InodeId inode, bool is_file) {
-  if (is_snapshot_inode(inode) && (is_file || !is_snapshot_directory(inode))) co_return Status();
-  const ExportSet& exports = access.get_exports();
-  Task<Result<Authorization>> search =
-      is_file ? authorizer.authorize_file(exports, inode, {}, access.get_export_root())
-              : authorizer.authorize_directory(exports, inode);
-  const Result<Authorization> authorization = co_await search;
-  if (has_error(authorization, is_file ? ErrorCode::kStaleInode : ErrorCode::kNotDirectory))
-    co_return Status();
-  CO_RETURN_IF_ERROR(authorization);
-  if (!authorization->is_empty()) co_return Status();
-  co_return make_error(ErrorCode::kStaleInode, "inode {} has left the export", inode);
-}
-
 // Fails if an inode of the admitted `request` has been moved out of the export.
 template <typename Request>
 Task<Status> check_inodes_are_exported(Gateway& gateway, const Request& request,
-                                       const ClientAccess& access) {
+                                       const ClientAccess& access, rpc::CallContext call) {
   if constexpr (requires { request.token; }) {
     if (request.token) co_return Status();
   }
@@ -289,7 +342,7 @@ Task<Status> check_inodes_are_exported(Gateway& gateway, const Request& request,
   });
   for (const auto& [inode, is_file] : inodes) {
     CO_RETURN_IF_ERROR(
-        co_await check_inode_is_exported(gateway.get_authorizer(), access, inode, is_file));
+        co_await check_inode_is_exported(gateway.get_authorizer(), access, inode, is_file, call));
   }
   co_return Status();
 }
@@ -302,7 +355,7 @@ Task<Result<Response>> execute_admitted_request(Gateway& gateway, Request&& requ
   constexpr bool kCreatesSession = std::is_same_v<Request, CreateSessionRequest>;
   // These are not operations of applications.
   constexpr bool kManagesLeases = requires(Operation operation) { operation.holder; };
-  if constexpr (kCreatesSession) request.credential = *call.identity;
+  if constexpr (requires { request.credential; }) request.credential = *call.identity;
   if constexpr (requires { request.lock; }) {
     if (request.lock.process_id == kNfsProcessId) request.lock.process_id = kUnknownProcessId;
   }
@@ -319,7 +372,7 @@ Task<Result<Response>> execute_admitted_request(Gateway& gateway, Request&& requ
 template <typename Request, typename Response = typename Request::Response>
 Task<Result<Response>> execute_inside_export(Gateway& gateway, Request request, ClientAccess access,
                                              rpc::CallContext call) {
-  Status status = co_await check_inodes_are_exported(gateway, request, access);
+  Status status = co_await check_inodes_are_exported(gateway, request, access, call);
   if constexpr (Mutation<Request>) {
     if (has_error(status, ErrorCode::kStaleInode))
       status = co_await record_refusal(gateway, request, status.error());
@@ -400,12 +453,23 @@ Task<Result<std::vector<Revocation>>> list_revocations(const ShardRouter& router
   co_return revocations.size() > request.known_count ? revocations : std::vector<Revocation>();
 }
 
+void send_avoidance_notice(const ShardRouter& router, Duration duration, rpc::CallContext call) {
+  const NodeInfo* node = router.get_map().find_node(router.get_own_node());
+  if (node == nullptr || call.reply_path == nullptr || call.is_from_previous_release()) return;
+  // The next request repeats a lost notice.
+  static_cast<void>(call.reply_path->try_send_message(AvoidNodeNotice{node->address, duration}));
+}
+
 template <typename... Requests>
 void register_requests(ShardRouter& router, Gateway& gateway) {
   (router.get_endpoint().register_handler<Requests>(
        PeerRole::kClient,
        [&router, &gateway](Requests request, rpc::CallContext call) {
-         return serve_request(router, gateway, std::move(request), call);
+         if (const Duration duration = gateway.get_avoidance_duration(); duration > Duration())
+           send_avoidance_notice(router, duration, call);
+         auto task = serve_request(router, gateway, std::move(request), call);
+         if (call.is_from_previous_release()) return convert_for_previous_release(std::move(task));
+         return task;
        }),
    ...);
 }
@@ -414,8 +478,8 @@ void register_requests(ShardRouter& router, Gateway& gateway) {
 
 void register_native_front_end(ShardRouter& router, Gateway& gateway) {
   router.get_endpoint().register_handler<GetClusterFeaturesRequest>(
-      PeerRole::kClient, [&router](GetClusterFeaturesRequest, rpc::CallContext) {
-        return get_cluster_features(router);
+      PeerRole::kClient, [&router](GetClusterFeaturesRequest, rpc::CallContext call) {
+        return get_cluster_features(router, call);
       });
   router.get_endpoint().register_handler<GetRootSquashingRequest>(
       PeerRole::kClient, [&router, &gateway](GetRootSquashingRequest, rpc::CallContext call) {
@@ -433,7 +497,8 @@ void register_native_front_end(ShardRouter& router, Gateway& gateway) {
                     SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest,
                     LocateDataRequest, UploadRequest, AllocateRequest, SeekRequest, SetLockRequest,
                     TestLockRequest, CreateSessionRequest, KeepAliveRequest, CloseSessionRequest,
-                    RenewLeaseRequest, AcknowledgeRecallsRequest, LeasedRequest<LookupRequest>,
+                    AdoptSessionRequest, RenewLeaseRequest, AcknowledgeRecallsRequest,
+                    ReleaseLeaseRequest, LeasedRequest<LookupRequest>,
                     LeasedRequest<GetAttributesRequest>, LeasedRequest<ReadDirectoryRequest>,
                     GetParentRequest, FindDirectoryNameRequest, OpenDirectoryRequest>(router,
                                                                                       gateway);

@@ -1,6 +1,7 @@
 #include "metadata/attributes/attribute_rules.h"
 
 #include "metadata/content/content_rows.h"
+#include "protocol/acl.h"
 
 namespace reelfs::metadata::file {
 namespace {
@@ -39,6 +40,16 @@ Status check_owner_and_mode_change(const SetAttributesRequest& request, const In
       (new_group == current.group || is_group_member(credentials, new_group))) {
     return {};
   }
+  return make_error(ErrorCode::kNotPermitted);
+}
+
+Status check_acl_change(const SetAttributesRequest& request, const InodeRow& row) {
+  if (!request.access_acl && !request.default_acl) return {};
+  if (row.type == FileType::kSymlink)
+    return make_error(ErrorCode::kNotSupported, "a symbolic link has no ACL");
+  if (request.default_acl && !request.default_acl->empty() && row.type != FileType::kDirectory)
+    return make_error(ErrorCode::kAccessDenied, "only a directory has a default ACL");
+  if (has_owner_rights(request.credentials, row.permissions.user)) return {};
   return make_error(ErrorCode::kNotPermitted);
 }
 
@@ -82,6 +93,7 @@ Status apply_attribute_changes(const SetAttributesRequest& request, const Change
                                InodeRow& row) {
   RETURN_IF_ERROR(check_size_change(request, row));
   RETURN_IF_ERROR(check_owner_and_mode_change(request, row));
+  RETURN_IF_ERROR(check_acl_change(request, row));
   RETURN_IF_ERROR(check_time_change(request, row));
 
   if (request.size) {
@@ -99,10 +111,12 @@ Status apply_attribute_changes(const SetAttributesRequest& request, const Change
   }
   permissions.user = request.user.value_or(permissions.user);
   permissions.group = request.group.value_or(permissions.group);
-  if (request.mode) {
-    permissions.mode = *request.mode & kModeMask;
-    if (!may_keep_setgid(request.credentials, permissions.group)) permissions.mode &= ~S_ISGID;
-  }
+  if (request.mode) permissions.mode = *request.mode & kModeMask;
+  if (request.access_acl) set_access_acl(permissions, *request.access_acl);
+  if (request.default_acl) permissions.acls.default_acl = *request.default_acl;
+  const bool sets_mode = request.mode || (request.access_acl && !request.access_acl->empty());
+  if (sets_mode && !may_keep_setgid(request.credentials, permissions.group))
+    permissions.mode &= ~S_ISGID;
   if (request.access_time) row.access_time = request.access_time->time.value_or(context.now);
   if (request.modification_time && request.modification_time->time) {
     row.modification_time = *request.modification_time->time;

@@ -2,6 +2,7 @@
 
 #include "metadata/shard_leader.h"
 #include "metadata/space_admission.h"
+#include "protocol/limit_error.h"
 
 namespace reelfs::metadata::file {
 namespace {
@@ -54,8 +55,8 @@ Status check_attribute_space(const ExtendedAttributeMap& attributes) {
   if (list_size <= kMaximumAttributeListSize && total_bytes <= kMaximumAttributeBytes) {
     return {};
   }
-  return make_error(ErrorCode::kNoSpace, "extended attributes exceed {} bytes, or {} of names",
-                    kMaximumAttributeBytes, kMaximumAttributeListSize);
+  return make_inode_limit_error(fmt::format("extended attributes exceed {} bytes, or {} of names",
+                                            kMaximumAttributeBytes, kMaximumAttributeListSize));
 }
 
 Status change_attribute(ExtendedAttributeMap& attributes,

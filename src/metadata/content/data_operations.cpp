@@ -15,6 +15,19 @@ Result<ByteRange> make_writable_range(uint64_t offset, uint64_t length) {
   return ByteRange{offset, offset + length};
 }
 
+// The write and its times are one step of the change counter, which a client can recognize as its
+// own.
+bool try_set_times(const WriteRequest& write, const ChangeContext& context, InodeRow& row) {
+  const WriteTimes times = write.times.value_or(WriteTimes());
+  SetAttributesRequest changes{.credentials = write.credentials,
+                               .modification_time = TimeUpdate{times.modification_time}};
+  if (times.access_time) changes.access_time = TimeUpdate{times.access_time};
+  const auto change_counter = row.change_counter;
+  const Status status = apply_attribute_changes(changes, context, row);
+  row.change_counter = change_counter;
+  return status.has_value();
+}
+
 // A lower bound, for which the file's data is assumed to lie in `range` as far as possible.
 uint64_t count_unallocated_bytes(const InodeRow& row, ByteRange range) {
   const uint64_t bytes_within_file = std::clamp(row.size, range.begin, range.end) - range.begin;
@@ -74,19 +87,25 @@ bool would_exceed_extent_limit(const ContentReader& reader, ByteRange hole,
 
 }  // namespace
 Task<Result<FileLayout>> read_layout(ShardLeader& leader, ReadLayoutRequest request) {
-  return leader.read_inode(request.inode, [request](storage::View& view) -> Result<FileLayout> {
-    ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, request.inode));
-    RETURN_IF_ERROR(check_regular_file(row.type));
-    FileLayout layout{make_attributes(request.inode, row)};
-    const bool is_inline = row.size == row.inline_size + row.tail.data.size() &&
-                           row.size <= kMaximumInlineResponseSize;
-    if (request.offset < row.size && (!request.is_inline_only || is_inline)) {
-      const uint32_t length = std::min(request.length, LocateDataRequest::kWindowSize);
-      layout.range = ContentReader(view, request.inode, row)
-                         .load_range({request.offset, request.offset + length});
-    }
-    return layout;
-  });
+  return leader.read_inode(
+      request.inode, [&leader, request](storage::View& view) -> Result<FileLayout> {
+        ASSIGN_OR_RETURN(const InodeRow row, load_inode(view, request.inode));
+        RETURN_IF_ERROR(check_regular_file(row.type));
+        FileLayout layout{make_attributes(request.inode, row)};
+        if (request.is_inline_only &&
+            leader.get_router().get_map().feature_version >= kFeatureVersion4) {
+          layout.link_directory = row.link_directory;
+          layout.lacks_extended_attributes = !row.has_extended_attributes;
+        }
+        const bool is_inline = row.size == row.inline_size + row.tail.data.size() &&
+                               row.size <= kMaximumInlineResponseSize;
+        if (request.offset < row.size && (!request.is_inline_only || is_inline)) {
+          const uint32_t length = std::min(request.length, LocateDataRequest::kWindowSize);
+          layout.range = ContentReader(view, request.inode, row)
+                             .load_range({request.offset, request.offset + length});
+        }
+        return layout;
+      });
 }
 
 Task<Result<WriteResponse>> commit_write(ShardLeader& leader, CommitWriteRequest request) {
@@ -106,14 +125,17 @@ Task<Result<WriteResponse>> commit_write(ShardLeader& leader, CommitWriteRequest
             check_data_access(write.credentials, write.token, row.permissions, kAccessWrite));
         ASSIGN_OR_RETURN(const ByteRange range,
                          make_writable_range(write.offset.value_or(row.size), length));
+        bool has_set_times = false;
         if (!range.is_empty() || request.chunk || !request.uploaded_extents.empty()) {
           RETURN_IF_ERROR(leader.get_space().admit_change(SpaceUse::kNewData, write.inode));
           RETURN_IF_ERROR(request.uploaded_extents.empty()
                               ? store_data(request, range, view, editor)
                               : store_uploads(request.uploaded_extents, view, editor));
-          record_content_change(row, write.credentials, leader.make_change_context());
+          const ChangeContext context = leader.make_change_context();
+          record_content_change(row, write.credentials, context);
+          has_set_times = write.times && try_set_times(write, context, row);
         }
-        return WriteResponse{make_attributes(write.inode, row), range.begin};
+        return WriteResponse{make_attributes(write.inode, row), range.begin, has_set_times};
       });
 }
 

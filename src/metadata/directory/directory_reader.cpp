@@ -101,6 +101,11 @@ std::optional<Attributes> load_attributes(LeaderContext& leader, storage::View& 
   return attributes;
 }
 
+void append_attribute_keys(InodeId inode, bool may_be_directory, std::vector<std::string>& keys) {
+  keys.emplace_back(make_inode_key(get_live_inode(inode)));
+  if (may_be_directory) keys.emplace_back(make_counters_key(get_live_inode(inode)));
+}
+
 Task<Result<std::vector<std::optional<Attributes>>>> read_inodes(LeaderContext& leader,
                                                                  ReadInodesRequest request) {
   LockClaims claims;
@@ -110,9 +115,17 @@ Task<Result<std::vector<std::optional<Attributes>>>> read_inodes(LeaderContext& 
       [&](storage::View& view) -> Result<std::vector<std::optional<Attributes>>> {
         std::vector<std::optional<Attributes>> attributes;
         attributes.reserve(request.inodes.size());
-        for (const InodeId inode : request.inodes) {
-          attributes.push_back(load_attributes(leader, view, inode));
-        }
+        view.read_with_prefetch(
+            [&] {
+              for (const InodeId inode : request.inodes)
+                attributes.push_back(load_attributes(leader, view, inode));
+            },
+            [&] {
+              std::vector<std::string> keys;
+              for (const InodeId inode : request.inodes)
+                append_attribute_keys(inode, /*may_be_directory=*/true, keys);
+              return keys;
+            });
         return attributes;
       });
 }

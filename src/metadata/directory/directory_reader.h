@@ -13,6 +13,8 @@ namespace reelfs::metadata {
 // Returns the attributes as far as this shard knows them, or nothing if the inode does not exist.
 std::optional<Attributes> load_attributes(LeaderContext& leader, storage::View& view,
                                           InodeId inode);
+// Appends the stored keys that load_attributes usually reads, for View::read_with_prefetch.
+void append_attribute_keys(InodeId inode, bool may_be_directory, std::vector<std::string>& keys);
 
 Task<Result<std::vector<std::optional<Attributes>>>> read_inodes(LeaderContext& leader,
                                                                  ReadInodesRequest request);

@@ -16,8 +16,8 @@ std::optional<Attributes> load_local_attributes(ShardLeader& leader, storage::Vi
   return load_attributes(leader, view, inode);
 }
 
-Result<PartitionPage> load_page(ShardLeader& leader, storage::View& view,
-                                const ReadDirectoryRequest& listing) {
+Result<PartitionPage> load_page_entries(ShardLeader& leader, storage::View& view,
+                                        const ReadDirectoryRequest& listing) {
   const NameHash start = get_hash_after(listing.cookie);
   ASSIGN_OR_RETURN(const PartitionRow partition,
                    load_partition(view, leader.get_shard_id(), listing.directory, start));
@@ -49,11 +49,28 @@ Result<PartitionPage> load_page(ShardLeader& leader, storage::View& view,
                                             ? entry.replaced_target.value_or(entry.target)
                                             : entry.target;
       page.entries.push_back({std::move(entry.name), inode, type, link, cookie});
-      if (page.may_read_attributes) {
-        page.entries.back().attributes = load_local_attributes(leader, view, inode);
-      }
     }
   }
+  return page;
+}
+
+Result<PartitionPage> load_page(ShardLeader& leader, storage::View& view,
+                                const ReadDirectoryRequest& listing) {
+  ASSIGN_OR_RETURN(PartitionPage page, load_page_entries(leader, view, listing));
+  if (!page.may_read_attributes) return page;
+  view.read_with_prefetch(
+      [&] {
+        for (DirectoryEntry& entry : page.entries)
+          entry.attributes = load_local_attributes(leader, view, entry.inode);
+      },
+      [&] {
+        std::vector<std::string> keys;
+        for (const DirectoryEntry& entry : page.entries) {
+          if (get_home_shard(entry.inode) == leader.get_shard_id())
+            append_attribute_keys(entry.inode, entry.type == FileType::kDirectory, keys);
+        }
+        return keys;
+      });
   return page;
 }
 
@@ -115,6 +132,14 @@ Task<Result<LeasedAttributes>> lease_inode(ShardLeader& leader, LeaseInodeReques
         if (!attributes) return make_error(ErrorCode::kStaleInode);
         return LeasedAttributes{
             *attributes, leader.get_leases().grant_inode(view, *attributes, request.key_request)};
+      });
+}
+
+Task<Result<GrantOutcome>> lease_subtree(ShardLeader& leader, LeaseSubtreeRequest request) {
+  return leader.get_leadership().execute_step(
+      [&leader, request](storage::View& view) -> Result<GrantOutcome> {
+        return leader.get_leases().grant_key(view, {request.directory, LeaseScope::kSubtree},
+                                             request.broker);
       });
 }
 

@@ -13,5 +13,6 @@ class ShardLeader;
 Task<Result<EntryDetails>> read_entry(ShardLeader& leader, ReadEntryRequest request);
 Task<Result<PartitionPage>> list_partition(ShardLeader& leader, ListPartitionRequest request);
 Task<Result<LeasedAttributes>> lease_inode(ShardLeader& leader, LeaseInodeRequest request);
+Task<Result<GrantOutcome>> lease_subtree(ShardLeader& leader, LeaseSubtreeRequest request);
 
 }  // namespace reelfs::metadata

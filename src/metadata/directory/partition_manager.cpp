@@ -84,6 +84,7 @@ void PartitionManager::record_change(const HashedName& entry, uint64_t entry_cou
       (entry_count < options.entry_threshold || delayed_size_splits_.contains(entry.directory))) {
     return;
   }
+  record_coverage("metadata.split_started");
   splitting_directories_.insert(entry.directory);
   std::vector<NameHash> hot_hashes;
   if (is_hot) hot_hashes.swap(hashes);

@@ -11,6 +11,9 @@ namespace reelfs::metadata::file {
 struct FileLayout {
   Attributes attributes;
   RangeLayout range;
+  // Both are set from feature version 4, and only for is_inline_only. See InodeRow.
+  InodeId link_directory;
+  bool lacks_extended_attributes = false;
 };
 
 // Carries no credentials, so that readers can share the reply. The sender checks their permissions.

@@ -17,17 +17,34 @@ class BrokerRegistry {
  public:
   explicit BrokerRegistry(LeaderContext& leader) : leader_(leader) {}
 
-  Task<Result<BrokerIncarnation>> confirm_broker(BrokerId broker);
+  Task<Result<BrokerIncarnation>> confirm_broker(ConfirmBrokerRequest request);
+  Task<Result<rpc::Empty>> release_holder(ReleaseHolderRequest request);
   Task<Result<std::optional<Duration>>> fence_broker(FenceBrokerRequest request);
 
  private:
+  // The leases under one incarnation.
+  struct Leases {
+    explicit Leases(TimePoint initial_expiry)
+        : expiry(initial_expiry), unlisted_expiry(initial_expiry) {}
+
+    void record_confirmation(const std::optional<std::vector<LeaseHolderId>>& holders,
+                             TimePoint now);
+    [[nodiscard]] TimePoint compute_holder_expiry() const;
+
+    TimePoint expiry;
+    // Of the holders that are not known: those of an earlier leader, or of a broker of 0.4.0.
+    TimePoint unlisted_expiry;
+    absl::flat_hash_map<LeaseHolderId, TimePoint> holder_expiries;
+    TimePoint next_pruning_time;
+  };
+
   Task<> log_countdown(BrokerId broker, Duration remaining_time);
 
   LeaderContext& leader_;
   // Later than every confirmation by an earlier leader.
   TimePoint start_time_ = get_loop().get_time();
-  // The end of the leases that were confirmed or fenced in this term.
-  absl::flat_hash_map<BrokerIncarnation, TimePoint> expiries_;
+  // Of the incarnations that were confirmed or fenced in this term.
+  absl::flat_hash_map<BrokerIncarnation, Leases> leases_;
   absl::flat_hash_set<BrokerIncarnation> countdowns_;
 };
 

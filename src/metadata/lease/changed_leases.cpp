@@ -82,6 +82,12 @@ LeaseKeyList list_changed_leases(storage::View& view, const ParticipantPlan& ste
   for (const Effect& effect : steps.effects) {
     std::visit(ChangedLeaseCollector{view, steps, keys}, effect);
   }
+  // A move checks the parents of exactly the directories whose subtree it enters or leaves.
+  for (const Check& check : steps.checks) {
+    const auto* parent_check = std::get_if<CheckParent>(&check);
+    if (parent_check != nullptr && !is_bug_planted("export_cache.move_skips_recall"))
+      keys.push_back({parent_check->directory, LeaseScope::kSubtree});
+  }
   return keys;
 }
 
@@ -90,6 +96,17 @@ LeaseKeyList list_changed_leases(storage::View& view, InodeId inode) {
   if (!row.has_value()) return {};
   LeaseKeyList keys = {make_content_key(inode, *row)};
   if (row->type == FileType::kDirectory) add_permission_keys(inode, keys);
+  return keys;
+}
+
+LeaseKeyList list_split_leases(const ParticipantPlan& steps) {
+  LeaseKeyList keys;
+  for (const Effect& effect : steps.effects) {
+    if (const auto* shrink = std::get_if<ShrinkPartition>(&effect))
+      add_permission_keys(shrink->directory, keys);
+    if (const auto* extension = std::get_if<ExtendLayout>(&effect))
+      add_permission_keys(extension->directory, keys);
+  }
   return keys;
 }
 

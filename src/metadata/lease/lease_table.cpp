@@ -20,7 +20,11 @@ constexpr size_t kMaximumGrantedKeyCount = 16384;
 constexpr Duration kRecallTimeout = kLeaseExpiryWait + 400ms;
 // Fencing empties the caches of all clients of a broker, so a recall is retried for this long.
 constexpr Duration kFencingDelay = 400ms;
+// And for this long after its first failure, which covers a second search for a relay. The first
+// can fail because the controller has just reported the broker's node as silent to the relay.
+constexpr Duration kRelayRetryDuration = 150ms;
 constexpr Duration kRecallRetryDelay = 50ms;
+constexpr Duration kFencePollInterval = 25ms;
 
 struct LeasedDirectoryRow {
   // False in a mark of release 0.2.0, whose leases end by themselves.
@@ -28,6 +32,12 @@ struct LeasedDirectoryRow {
 };
 
 LeaseKey make_mark(const LeaseKey& key) { return {key.directory, key.scope}; }
+
+// A gateway uses these keys only for a holder, or with a confirmation that follows the read.
+bool is_client_key(const LeaseKey& key) {
+  return key.scope == LeaseScope::kContent || key.scope == LeaseScope::kPath ||
+         key.scope == LeaseScope::kAbsence || is_bug_planted("lease.subtree_key_ends_early");
+}
 
 Key make_mark_row_key(const LeaseKey& key) {
   if (key.scope == LeaseScope::kContent) return {Table::kLeasedDirectory, key.directory.value};
@@ -42,13 +52,13 @@ LeaseKey parse_mark_row_key(std::string_view row_key) {
 }
 
 template <typename Request>
-Task<> call_broker(ShardRouter& router, BrokerId broker, Request request,
+Task<> call_broker(ShardRouter& router, ShardId shard, BrokerId broker, Request request,
                    Future<Result<typename Request::Response>> outcome) {
   if (router.get_map().find_node(broker.node) == nullptr) {
     outcome.set_value(make_error(ErrorCode::kUnavailable));
   } else {
-    outcome.set_value(
-        co_await router.call_node(broker.node, broker.lane, std::move(request), kRecallTimeout));
+    outcome.set_value(co_await router.call_node_or_relay(broker.node, broker.lane, shard,
+                                                         std::move(request), kRecallTimeout));
   }
 }
 
@@ -153,6 +163,14 @@ Status LeaseTable::admit_change(const LeaseKeyList& keys) {
   return {};
 }
 
+void LeaseTable::resume_grants_after_split(const ParticipantPlan& steps) {
+  for (const LeaseKey& key : list_split_leases(steps)) {
+    current_changes_.erase(key);
+    previous_changes_.erase(key);
+    grant_backoffs_.erase(key);
+  }
+}
+
 bool LeaseTable::is_changing(const LeaseKey& key) {
   const TimePoint now = get_loop().get_time();
   expire_recent_changes(now);
@@ -200,6 +218,7 @@ void LeaseTable::evict_key() {
 
 bool LeaseTable::start_recall(const LeaseKey& key, GrantedKey& state) {
   if (std::exchange(state.is_recalling, true)) return false;
+  ++started_recall_count_;
   leader_.spawn_task(run_recall(key));
   return true;
 }
@@ -207,10 +226,10 @@ bool LeaseTable::start_recall(const LeaseKey& key, GrantedKey& state) {
 Task<> LeaseTable::run_recall(LeaseKey key) {
   // Leaves the step that called start_recall.
   co_await sleep_for(Duration());
-  std::vector<Task<rpc::Empty>> recalls;
+  std::vector<Task<>> recalls;
   for (const BrokerIncarnation incarnation : granted_keys_.at(key).brokers) {
     if (const auto broker = brokers_.find(incarnation); broker != brokers_.end())
-      recalls.push_back(call_or_fence_broker(broker->second, RecallKeyRequest{incarnation, key}));
+      recalls.push_back(recall_from_broker(broker->second, key));
   }
   co_await wait_for_all(std::move(recalls));
   static_cast<void>(
@@ -222,22 +241,37 @@ Task<> LeaseTable::run_recall(LeaseKey key) {
   wake_waiters();
 }
 
+Task<> LeaseTable::recall_from_broker(BrokerId broker, LeaseKey key) {
+  if (is_client_key(key) && drained_brokers_.contains(broker.incarnation)) co_return;
+  co_await call_or_fence_broker(broker, RecallKeyRequest{broker.incarnation, key},
+                                is_client_key(key));
+}
+
 template <typename Request>
-Task<typename Request::Response> LeaseTable::call_or_fence_broker(BrokerId broker,
-                                                                  Request request) {
+Task<typename Request::Response> LeaseTable::call_or_fence_broker(BrokerId broker, Request request,
+                                                                  bool awaits_only_holders) {
   using Response = typename Request::Response;
   ShardRouter& router = leader_.get_router();
-  const TimePoint fencing_time = get_loop().get_time() + kFencingDelay;
+  TimePoint fencing_time = get_loop().get_time() + kFencingDelay;
   Future<Result<Response>> outcome;
   TaskScope calls;
-  calls.spawn_task(call_broker(router, broker, request, outcome));
+  calls.spawn_task(call_broker(router, leader_.get_shard_id(), broker, request, outcome));
   // A move recalls from several shards in turn, whose waits for a silent broker would add up.
-  co_await outcome.wait_for(router.is_lane_reachable(broker.node, broker.lane) ? kFencingDelay
-                                                                               : kRecallRetryDelay);
+  while (!co_await outcome.wait_for(kFencePollInterval)) {
+    if (get_loop().get_time() >= fencing_time ||
+        !router.is_lane_reachable(broker.node, broker.lane))
+      break;
+  }
+  FenceBrokerRequest fence{
+      .broker = broker,
+      .awaits_only_holders =
+          awaits_only_holders && router.get_map().feature_version >= kFeatureVersion4};
   std::optional<Duration> remaining_time;
+  bool has_failed = false;
+  bool has_restarted = false;
   while (!remaining_time) {
-    // The leases of a silent broker can expire before the call fails.
-    FenceBrokerRequest fence{broker};
+    // The leases of a silent broker can end before the call fails.
+    fence.is_forced = false;
     const bool has_returned = outcome.is_ready();
     if (has_returned) {
       Result<Response> response = outcome.take_ready_value();
@@ -245,25 +279,62 @@ Task<typename Request::Response> LeaseTable::call_or_fence_broker(BrokerId broke
         record_coverage("lease.recalled");
         co_return std::move(*response);
       }
-      fence.is_forced =
-          has_error(response, ErrorCode::kNotFound) || get_loop().get_time() >= fencing_time;
+      if (!std::exchange(has_failed, true))
+        fencing_time = std::max(fencing_time, get_loop().get_time() + kRelayRetryDuration);
+      has_restarted = has_error(response, ErrorCode::kNotFound);
+      fence.is_forced = has_restarted || get_loop().get_time() >= fencing_time;
     }
     remaining_time = (co_await router.call_leader(broker.registry_shard, fence, kLeaseDuration))
                          .value_or(std::nullopt);
     if (is_bug_planted("lease.fence_skips_wait")) remaining_time = Duration();
     if (has_returned && !remaining_time)
-      calls.spawn_task(call_broker(router, broker, request, outcome = {}));
-    co_await sleep_for(remaining_time.value_or(kRecallRetryDelay));
+      calls.spawn_task(call_broker(router, leader_.get_shard_id(), broker, request, outcome = {}));
+    if (!remaining_time) co_await sleep_for(kFencePollInterval);
+  }
+  // The holders of a restarted broker saw its exit earlier, so polls would only add to a backlog.
+  if (has_restarted) {
+    co_await sleep_for(*remaining_time);
+  } else {
+    co_await wait_for_fenced_leases(fence, *remaining_time);
   }
   record_coverage("lease.broker_fenced");
+  if (!fence.awaits_only_holders) {
+    brokers_.erase(broker.incarnation);
+    co_await erase_unused_broker_row(broker.incarnation);
+  } else if (drained_brokers_.insert(broker.incarnation).second) {
+    leader_.spawn_task(forget_drained_broker(broker));
+  }
+  co_return Response();
+}
+
+Task<> LeaseTable::wait_for_fenced_leases(FenceBrokerRequest fence, Duration remaining_time) {
+  TimePoint end_time = get_loop().get_time() + remaining_time;
+  while (fence.awaits_only_holders && get_loop().get_time() + 2 * kFencePollInterval < end_time) {
+    const Duration timeout = end_time - get_loop().get_time() - kFencePollInterval;
+    co_await sleep_for(kFencePollInterval);
+    const auto time =
+        co_await leader_.get_router().call_leader(fence.broker.registry_shard, fence, timeout);
+    if (time && *time) end_time = std::min(end_time, get_loop().get_time() + **time);
+  }
+  co_await sleep_for(std::max(end_time - get_loop().get_time(), Duration()));
+}
+
+Task<> LeaseTable::forget_drained_broker(BrokerId broker) {
+  // No confirmation can follow the fence. The last one is usually much earlier.
+  TimePoint end_time = get_loop().get_time() + kLeaseExpiryWait;
+  const auto time = co_await leader_.get_router().call_leader(
+      broker.registry_shard, FenceBrokerRequest{broker}, kLeaseDuration);
+  if (time && *time) end_time = std::min(end_time, get_loop().get_time() + **time);
+  co_await sleep_for(std::max(end_time - get_loop().get_time(), Duration()));
+  drained_brokers_.erase(broker.incarnation);
   brokers_.erase(broker.incarnation);
   co_await erase_unused_broker_row(broker.incarnation);
-  co_return Response();
 }
 
 Task<> LeaseTable::adopt_keys_of_broker(BrokerId broker) {
   const std::vector<LeaseKey> keys = co_await call_or_fence_broker(
-      broker, ListHeldKeysRequest{broker.incarnation, leader_.get_shard_id()});
+      broker, ListHeldKeysRequest{broker.incarnation, leader_.get_shard_id()},
+      /*awaits_only_holders=*/true);
   for (const LeaseKey& key : keys) {
     record_coverage("lease.key_adopted");
     brokers_.try_emplace(broker.incarnation, broker);
@@ -271,7 +342,7 @@ Task<> LeaseTable::adopt_keys_of_broker(BrokerId broker) {
       state.brokers.insert(broker.incarnation);
     } else {
       // That recall may not include this broker.
-      co_await call_or_fence_broker(broker, RecallKeyRequest{broker.incarnation, key});
+      co_await recall_from_broker(broker, key);
     }
   }
 }
@@ -283,7 +354,13 @@ Task<> LeaseTable::adopt_inherited_keys(std::vector<BrokerId> brokers, Duration 
   for (const BrokerId& broker : brokers) adoptions.push_back(adopt_keys_of_broker(broker));
   co_await wait_for_all(std::move(adoptions));
   co_await sleep_for(std::max(end_time - get_loop().get_time(), Duration()));
-  const absl::btree_set<LeaseKey> marks = std::exchange(inherited_marks_, {});
+  const absl::btree_set<LeaseKey> marks = inherited_marks_;
+  absl::erase_if(inherited_marks_, is_client_key);
+  wake_waiters();
+  for (const BrokerId& broker : brokers) {
+    while (drained_brokers_.contains(broker.incarnation)) co_await sleep_for(kRecallRetryDelay);
+  }
+  inherited_marks_.clear();
   wake_waiters();
   for (const BrokerId& broker : brokers) co_await erase_unused_broker_row(broker.incarnation);
   for (const LeaseKey& mark : marks) {

@@ -45,8 +45,14 @@ class LeaseTable {
   // Called in the step that changes what `keys` cover. If one is granted, this starts its recall
   // and returns kConflict.
   Status admit_change(const LeaseKeyList& keys);
-  // Yields false if no recall finishes within the time that a recall can take.
-  Waiter wait_for_recall() { return recall_completions_.wait_for(2 * kLeaseExpiryWait); }
+  // Called after `steps` were applied. A split predicts no further change of the permissions, and
+  // without their key each create of a mount needs four more requests.
+  void resume_grants_after_split(const ParticipantPlan& steps);
+  // Yields false if no recall finishes within `timeout`, by default the time that one can take.
+  Waiter wait_for_recall(Duration timeout = 2 * kLeaseExpiryWait) {
+    return recall_completions_.wait_for(timeout);
+  }
+  [[nodiscard]] uint64_t get_started_recall_count() const { return started_recall_count_; }
 
   void wake_waiters() { recall_completions_.notify_all(); }
 
@@ -70,9 +76,15 @@ class LeaseTable {
   // Returns false if the recall has already started.
   bool start_recall(const LeaseKey& key, GrantedKey& state);
   Task<> run_recall(LeaseKey key);
-  // Returns an empty response if the broker was fenced instead, and its leases have expired.
+  Task<> recall_from_broker(BrokerId broker, LeaseKey key);
+  // Returns an empty response if the broker was fenced instead, and its leases have ended. With
+  // `awaits_only_holders`, the gateway itself may use its keys while it is in drained_brokers_.
   template <typename Request>
-  Task<typename Request::Response> call_or_fence_broker(BrokerId broker, Request request);
+  Task<typename Request::Response> call_or_fence_broker(BrokerId broker, Request request,
+                                                        bool awaits_only_holders);
+  // Repeats `fence`, which has returned `remaining_time`, in case that holders release earlier.
+  Task<> wait_for_fenced_leases(FenceBrokerRequest fence, Duration remaining_time);
+  Task<> forget_drained_broker(BrokerId broker);
   Task<> adopt_keys_of_broker(BrokerId broker);
   Task<> adopt_inherited_keys(std::vector<BrokerId> brokers, Duration minimum_duration);
   Task<> erase_unused_broker_row(BrokerIncarnation broker);
@@ -82,6 +94,8 @@ class LeaseTable {
   LeaseKey last_evicted_key_;
   // Those that have held a key in this term, and were not fenced since.
   absl::flat_hash_map<BrokerIncarnation, BrokerId> brokers_;
+  // Fenced, and without a holder whose lease is valid, but their last confirmation is recent.
+  absl::flat_hash_set<BrokerIncarnation> drained_brokers_;
   // The marks of earlier leaders, until their keys are adopted. A mark is a key without its name.
   absl::btree_set<LeaseKey> inherited_marks_;
   absl::flat_hash_map<LeaseKey, GrantBackoff> grant_backoffs_;
@@ -90,6 +104,7 @@ class LeaseTable {
   absl::flat_hash_set<LeaseKey> current_changes_;
   absl::flat_hash_set<LeaseKey> previous_changes_;
   TimePoint window_end_;
+  uint64_t started_recall_count_ = 0;
   WaitList recall_completions_;
 };
 

@@ -28,6 +28,17 @@ struct ConfirmBrokerRequest {
   using Response = BrokerIncarnation;
 
   BrokerId broker;
+  // The holders of those renewals, from feature version 4. If absent, they cannot release early.
+  std::optional<std::vector<LeaseHolderId>> holders;
+};
+
+// See ReleaseLeaseRequest. Only the current leader remembers it.
+struct ReleaseHolderRequest {
+  static constexpr MethodId kMethod{715};
+  using Response = rpc::Empty;
+
+  BrokerIncarnation incarnation;
+  LeaseHolderId holder;
 };
 
 // Ends a registration, and returns the time until the leases of the broker's clients have expired.
@@ -38,6 +49,12 @@ struct FenceBrokerRequest {
 
   BrokerId broker;
   bool is_forced = false;
+  // Set by the broker itself, once no client can use any of its keys again. The remaining time then
+  // becomes zero. A leader of release 0.4.0 refuses it, and the leases expire as after a failure.
+  bool is_released = false;
+  // Counts only the leases of clients that have not released them. The gateway itself may use its
+  // keys for longer. From feature version 4.
+  bool awaits_only_holders = false;
 };
 
 // Succeeds when neither the broker nor its clients use a key that it requested earlier.
@@ -80,6 +97,15 @@ struct LeaseInodeRequest {
 
   InodeId inode;
   KeyRequest key_request;
+};
+
+// Requests the LeaseScope::kSubtree key, also of a removed directory. From feature version 4.
+struct LeaseSubtreeRequest {
+  static constexpr MethodId kMethod{710};
+  using Response = GrantOutcome;
+
+  InodeId directory;
+  BrokerId broker;
 };
 
 }  // namespace reelfs::metadata

@@ -42,6 +42,11 @@ NfsStateId advance_sequence(NfsStateId& id) {
   return id;
 }
 
+bool matches_handle(const OpenState& open, InodeId export_root) {
+  return open.export_root == export_root || open.export_root == InodeId() ||
+         export_root == InodeId();
+}
+
 // The sequence of the result is 0.
 NfsStateId generate_state_id(const FileStates& states, InodeId inode) {
   while (true) {
@@ -123,11 +128,11 @@ Result<rpc::Empty> FileStates::admit_reopening(LockOwnerId owner) {
 }
 
 Result<AddOpenResponse> FileStates::add_open(const AddOpenRequest& request) {
+  if (request.excludes_other_writers && has_other_writer(request.export_root))
+    return make_error(NfsStatus::kFileOpen);
   AddOpenResponse response;
   auto open = std::ranges::find_if(opens, [&](const OpenState& existing) {
-    return existing.owner == request.owner &&
-           (existing.export_root == request.export_root || existing.export_root == InodeId() ||
-            request.export_root == InodeId());
+    return existing.owner == request.owner && matches_handle(existing, request.export_root);
   });
   if (open != opens.end()) {
     response.previous_open = *open;
@@ -140,10 +145,6 @@ Result<AddOpenResponse> FileStates::add_open(const AddOpenRequest& request) {
   advance_sequence(open->id);
   open->mode.access |= request.mode.access;
   open->mode.deny |= request.mode.deny;
-  if (const auto root = request.authorizing_root;
-      root && std::ranges::count(open->authorizing_roots, *root) == 0) {
-    open->authorizing_roots.push_back(*root);
-  }
   if (open->mode.deny != 0 && std::ranges::count(reserving_numbers, open->id.number) == 0) {
     reserving_numbers.push_back(open->id.number);
   }
@@ -191,14 +192,6 @@ Result<uint32_t> FileStates::get_share_access(const NfsStateId& state) const {
   }
   ASSIGN_OR_RETURN(const LockState* const lock_state, find_valid_state(lock_states, state));
   return find_by_number(opens, lock_state->target.open_number)->mode.access;
-}
-
-std::vector<OpenState> FileStates::list_opens(std::optional<uint32_t> state_number) const {
-  if (!state_number) return opens;
-  const LockState* const lock_state = find_by_number(lock_states, *state_number);
-  const OpenState* const open =
-      find_by_number(opens, lock_state == nullptr ? *state_number : lock_state->target.open_number);
-  return open == nullptr ? std::vector<OpenState>() : std::vector{*open};
 }
 
 Result<LockTarget> FileStates::prepare_lock(const PrepareLockRequest& request) const {
@@ -276,9 +269,15 @@ Status FileStates::free_lock_state(const NfsStateId& state) {
   return {};
 }
 
-bool FileStates::has_open(uint32_t share_access) const {
-  return std::ranges::any_of(
-      opens, [&](const OpenState& open) { return (open.mode.access & share_access) != 0; });
+bool FileStates::has_open(uint32_t share_access, InodeId export_root) const {
+  return std::ranges::any_of(opens, [&](const OpenState& open) {
+    return (open.mode.access & share_access) != 0 && matches_handle(open, export_root);
+  });
+}
+
+bool FileStates::has_other_writer(InodeId export_root) const {
+  return has_open(kNfsShareWrite) && !has_open(kNfsShareWrite, export_root) && !has_used_locks &&
+         !may_hold_locks();
 }
 
 bool FileStates::may_hold_locks() const {

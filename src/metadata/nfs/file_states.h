@@ -43,6 +43,8 @@ struct FileStates {
   std::vector<uint32_t> reserving_numbers;
   // The open owners that admit_reopening has refused. From feature version 4.
   std::vector<LockOwnerId> refused_owners;
+  // Whether the client has locked the inode since its first open. From feature version 4.
+  bool has_used_locks = false;
 
   // Fails with kStaleInode without an open, and the first time for each owner. Linux then discards
   // a name that another mount of the machine has removed, but repeats an open through /proc.
@@ -53,14 +55,15 @@ struct FileStates {
   Result<CloseOpenResponse> close_open(const NfsStateId& state);
   // Returns the share access of an open, or of the open of a lock state.
   [[nodiscard]] Result<uint32_t> get_share_access(const NfsStateId& state) const;
-  // See ListOpensRequest.
-  [[nodiscard]] std::vector<OpenState> list_opens(std::optional<uint32_t> state_number) const;
   [[nodiscard]] Result<LockTarget> prepare_lock(const PrepareLockRequest& request) const;
   Result<NfsStateId> record_lock(const RecordLockRequest& request);
   Result<file::LockList> undo_lock(const UndoLockRequest& request);
   Status free_lock_state(const NfsStateId& state);
-  // True if an open has any bit of `share_access`.
-  [[nodiscard]] bool has_open(uint32_t share_access) const;
+  // True if an open of the handle with `export_root` has any bit of `share_access`.
+  [[nodiscard]] bool has_open(uint32_t share_access, InodeId export_root = {}) const;
+  // True if only other handles than the one with `export_root` are open for writing, and no lock
+  // was used. A client caches each handle's size separately, so their appends would overlap.
+  [[nodiscard]] bool has_other_writer(InodeId export_root) const;
   [[nodiscard]] bool may_hold_locks() const;
   // True if an open with another number than `open` conflicts with it.
   [[nodiscard]] bool has_share_conflict(const OpenState& open) const;

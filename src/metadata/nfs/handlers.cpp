@@ -5,6 +5,7 @@
 #include "metadata/orphan_row.h"
 #include "metadata/service.h"
 #include "metadata/session/leader_state.h"
+#include "metadata/trash/rows.h"
 
 namespace reelfs::metadata::nfs {
 namespace {
@@ -25,6 +26,12 @@ Task<Result<typename Request::Response>> call_leader_state(ShardLeader& leader, 
 Task<Result<SessionId>> read_remover(ShardLeader& leader, ReadRemoverRequest request) {
   co_return co_await leader.read_inode(
       request.inode, [&](storage::View& view) -> Result<SessionId> {
+        if (const Result<InodeRow> row = load_inode(view, request.inode);
+            row.has_value() && row->trash_sequence != TrashSequence()) {
+          return view.get_row<trash::TrashRow>(trash::make_trash_key(row->trash_sequence))
+              .value_or(trash::TrashRow())
+              .remover;
+        }
         return view.get_row<OrphanRow>(Key(Table::kOrphan, request.inode.value))
             .value_or(OrphanRow())
             .remover;
@@ -43,11 +50,12 @@ void register_handlers(MetadataService& service) {
                           RenewSessionsRequest, CheckpointSlotRequest, UpdateCallbackStateRequest,
                           DestroyNfsSessionRequest, DestroyClientRequest, CheckReclaimRequest>(
       service);
-  register_table_handlers<
-      &LeaderState::get_opens, AddOpenRequest, FailOpenRequest, AdmitReopeningRequest,
-      CheckShareRequest, ResolveShareCheckRequest, ReleaseShareRequest, DowngradeOpenRequest,
-      CloseOpenRequest, CheckStatesRequest, PrepareLockRequest, RecordLockRequest, UndoLockRequest,
-      FreeStateRequest, FindHeldInodesRequest, HasOpenRequest, ListOpensRequest>(service);
+  register_table_handlers<&LeaderState::get_opens, AddOpenRequest, FailOpenRequest,
+                          AdmitReopeningRequest, CheckShareRequest, ResolveShareCheckRequest,
+                          ReleaseShareRequest, DowngradeOpenRequest, CloseOpenRequest,
+                          CheckStatesRequest, PrepareLockRequest, RecordLockRequest,
+                          UndoLockRequest, FreeStateRequest, FindHeldInodesRequest, HasOpenRequest>(
+      service);
   register_table_handlers<&LeaderState::get_pending_mutations, AttachConnectionRequest,
                           AnnounceMutationRequest>(service);
   service.register_handler(&call_leader_state<ExchangeIdRequest>);

@@ -223,8 +223,12 @@ Task<Result<LockTarget>> OpenTable::handle_request(PrepareLockRequest request) {
 }
 
 Task<Result<NfsStateId>> OpenTable::handle_request(RecordLockRequest request) {
-  return change_states(request.id, request.inode,
-                       [request](FileStates& states) { return states.record_lock(request); });
+  return change_states(request.id, request.inode, [this, request](FileStates& states) {
+    Result<NfsStateId> state = states.record_lock(request);
+    if (state && leader_.get_router().get_map().feature_version >= kFeatureVersion4)
+      states.has_used_locks = true;
+    return state;
+  });
 }
 
 Task<Result<file::LockList>> OpenTable::handle_request(UndoLockRequest request) {
@@ -255,19 +259,10 @@ Task<Result<std::vector<InodeId>>> OpenTable::handle_request(FindHeldInodesReque
       });
 }
 
-Task<Result<std::vector<OpenState>>> OpenTable::handle_request(ListOpensRequest request) {
-  return leader_.get_leadership().execute_step(
-      [this, request](storage::View& view) -> Result<std::vector<OpenState>> {
-        if (!registry_.is_session_live(view, request.client))
-          return make_error(ErrorCode::kSessionExpired);
-        return load_states(view, {request.inode, request.client}).list_opens(request.state_number);
-      });
-}
-
 Task<Result<bool>> OpenTable::handle_request(HasOpenRequest request) {
   return leader_.get_leadership().execute_step([request](storage::View& view) -> Result<bool> {
     const auto states = view.get_row<FileStates>(make_states_key(request.inode, request.client));
-    return states && states->has_open(request.share_access);
+    return states && states->has_open(request.share_access, request.export_root);
   });
 }
 

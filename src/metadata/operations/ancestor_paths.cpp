@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "metadata/lane_resources.h"
+#include "runtime/future.h"
+#include "runtime/task_scope.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {
@@ -22,6 +24,10 @@ Task<Result<ParentPointer>> find_parent(ShardLeader& leader, InodeId directory) 
     cache[directory] = *pointer;
   }
   co_return pointer;
+}
+
+Task<> fetch_parent(ShardLeader& leader, InodeId directory, Future<Result<ParentPointer>> pointer) {
+  pointer.set_value(co_await find_parent(leader, directory));
 }
 
 void add_parent_checks(Plan& plan, const std::vector<CheckParent>& checks) {
@@ -49,12 +55,23 @@ Task<Result<std::array<AncestorPath, 2>>> read_ancestor_paths(Planner& planner,
   std::array<AncestorPath, 2> paths{{{directories[0]}, {directories[1]}}};
   // checks[side][index] covers the pointer of paths[side][index].
   std::array<std::vector<CheckParent>, 2> checks;
+  // The pointer of paths[side].back() is read while the other side's is awaited.
+  std::array<Future<Result<ParentPointer>>, 2> next_pointers;
+  TaskScope reads;
+  const auto start_reads = [&] {
+    for (size_t side = 0; side < paths.size(); ++side) {
+      if (paths[side].back() == kRootInode) continue;
+      next_pointers[side] = {};
+      reads.spawn_task(fetch_parent(planner.get_leader(), paths[side].back(), next_pointers[side]));
+    }
+  };
   // The paths grow in turn until one reaches a directory of the other, at the latest the root.
   for (size_t side = 0;; side = 1 - side) {
     AncestorPath& path = paths[side];
     AncestorPath& other_path = paths[1 - side];
+    if (side == 0) start_reads();
     if (path.back() != kRootInode) {
-      const Result<ParentPointer> pointer = co_await find_parent(planner.get_leader(), path.back());
+      const Result<ParentPointer> pointer = co_await next_pointers[side].get_value();
       // Pointers that were read at different times can lead to a removed directory or form a loop.
       if (has_error(pointer, ErrorCode::kStaleInode)) {
         co_return abandon_walk(planner, checks, make_error(ErrorCode::kConflict));
@@ -85,6 +102,20 @@ Task<Result<std::array<AncestorPath, 2>>> read_ancestor_paths(Planner& planner,
     add_parent_checks(planner.get_plan(), checks[side]);
   }
   co_return paths;
+}
+
+Task<Status> check_all_ancestors(Planner& planner, InodeId directory) {
+  absl::flat_hash_set<InodeId> visited{kRootInode};
+  while (visited.insert(directory).second) {
+    const ShardId shard = get_home_shard(directory);
+    const Result<ParentPointer> pointer =
+        co_await planner.get_leader().get_router().call_leader(shard, ReadParentRequest{directory});
+    if (has_transient_error(pointer)) co_return make_error(pointer.error());
+    if (!pointer) break;
+    planner.get_plan().add_check(shard, CheckParent{directory, pointer->parent});
+    directory = pointer->parent;
+  }
+  co_return {};
 }
 
 }  // namespace reelfs::metadata

@@ -16,4 +16,8 @@ using AncestorPath = std::vector<InodeId>;
 Task<Result<std::array<AncestorPath, 2>>> read_ancestor_paths(Planner& planner,
                                                               std::array<InodeId, 2> directories);
 
+// Adds a check of each parent pointer from `directory` up to the root, a loop or a missing
+// directory. A repair thereby recalls the keys of all subtrees that contain `directory`.
+Task<Status> check_all_ancestors(Planner& planner, InodeId directory);
+
 }  // namespace reelfs::metadata

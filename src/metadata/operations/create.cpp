@@ -2,6 +2,8 @@
 #include "metadata/operations/entry_rules.h"
 #include "metadata/operations/operations.h"
 #include "metadata/space_admission.h"
+#include "metadata/usage/leader_state.h"
+#include "protocol/acl.h"
 
 namespace reelfs::metadata {
 namespace {
@@ -25,10 +27,15 @@ Permissions derive_permissions(const CreateRequest& request, const Permissions& 
   const bool inherits_group = (directory.mode & S_ISGID) != 0;
   Permissions permissions{request.type == FileType::kSymlink ? kSymlinkMode : request.mode,
                           credentials.user, inherits_group ? directory.group : credentials.group};
+  const uint16_t requested_mode = request.mode | request.umasked_bits;
+  if (!directory.acls.default_acl.empty() && request.type != FileType::kSymlink) {
+    permissions.mode = requested_mode;
+    inherit_default_acl(permissions, request.type, directory.acls.default_acl);
+  }
   if (request.type == FileType::kDirectory) {
     permissions.mode &= ~(S_ISUID | S_ISGID);
     if (inherits_group) permissions.mode |= S_ISGID;
-  } else if ((permissions.mode & S_IXGRP) != 0 && credentials.user != kRootUser &&
+  } else if ((requested_mode & S_IXGRP) != 0 && credentials.user != kRootUser &&
              !is_group_member(credentials, permissions.group)) {
     permissions.mode &= ~S_ISGID;
   }
@@ -50,6 +57,11 @@ Task<Result<CreateResponse>> plan_create(Planner& planner, const CreateRequest& 
     co_return make_error(ErrorCode::kNotPermitted);
   ShardLeader& leader = planner.get_leader();
   CO_RETURN_IF_ERROR(leader.get_space().admit_change(SpaceUse::kNewData, entry.name.directory));
+  if (auto& quotas = leader.get_usage().quotas;
+      quotas.has_quota_at_level(QuotaLevel::kRefusesCreates)) {
+    CO_RETURN_IF_ERROR(
+        co_await quotas.check_directory(entry.name.directory, QuotaLevel::kRefusesCreates));
+  }
 
   // After one wait for a shard without a leader, the directory stays on this shard.
   const bool may_use_other_shard =

@@ -1,6 +1,7 @@
 #include "metadata/operations/entry_rules.h"
 
 #include "metadata/directory_router.h"
+#include "protocol/limit_error.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
@@ -49,8 +50,8 @@ Status check_insertion(const Planner& planner, const Credentials& credentials,
   }
   RETURN_IF_ERROR(check_write_access(credentials, entry));
   if (entry.state.is_bucket_full) {
-    return make_error(ErrorCode::kNoSpace, "{} names in directory {} have the same hash",
-                      kBucketCapacity, entry.name.directory);
+    return make_inode_limit_error(fmt::format("{} names in directory {} have the same hash",
+                                              kBucketCapacity, entry.name.directory));
   }
   return {};
 }
@@ -68,9 +69,17 @@ Task<Status> check_removal(Planner& planner, const Credentials& credentials,
   co_return {};
 }
 
-Task<Status> plan_link_removal(Planner& planner, const EntryTarget& target, SessionId remover) {
+Task<Status> plan_link_removal(Planner& planner, const Credentials& credentials,
+                               const ObservedEntry& entry, SessionId remover) {
   Plan& plan = planner.get_plan();
-  planner.add_to_link_count(target, -1, /*directory=*/{}, remover);
+  const EntryTarget& target = entry.state.target.value();
+  std::optional<trash::Removal> removal;
+  if (planner.get_leader().get_router().get_map().trash_retention > Duration()) {
+    removal = {entry.name.directory, entry.name.name, credentials.user,
+               entry.state.directory_permissions};
+    removal->directory_permissions.acls.default_acl.clear();
+  }
+  planner.add_to_link_count(target, -1, /*directory=*/{}, remover, std::move(removal));
   if (target.type != FileType::kDirectory) co_return {};
   CO_ASSIGN_OR_RETURN(const InodeSnapshot directory, co_await planner.read_target(target));
   CO_ASSIGN_OR_RETURN(

@@ -12,8 +12,9 @@ Status check_insertion(const Planner& planner, const Credentials& credentials,
 // Checks write access to the directory and its sticky bit. Requires that the entry exists.
 Task<Status> check_removal(Planner& planner, const Credentials& credentials,
                            const ObservedEntry& entry);
-// Plans the loss of the link `target`, whose entry the caller removes or replaces. A directory must
+// Plans the loss of the link in `entry`, which the caller removes or replaces. A directory must
 // be empty.
-Task<Status> plan_link_removal(Planner& planner, const EntryTarget& target, SessionId remover = {});
+Task<Status> plan_link_removal(Planner& planner, const Credentials& credentials,
+                               const ObservedEntry& entry, SessionId remover = {});
 
 }  // namespace reelfs::metadata

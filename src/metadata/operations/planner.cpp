@@ -172,11 +172,12 @@ void Planner::set_entry(const ObservedEntry& entry, const std::optional<EntryTar
 }
 
 void Planner::add_to_link_count(const EntryTarget& target, int32_t increment, InodeId directory,
-                                SessionId remover) {
+                                SessionId remover, std::optional<trash::Removal> removal) {
   AddToLinkCount effect{target.inode, increment, directory};
   if (records_links_) {
     effect.link = target.link;
     effect.remover = remover;
+    effect.removal = std::move(removal);
   }
   plan_.add_effect(get_home_shard(target.inode), effect);
 }

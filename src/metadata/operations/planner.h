@@ -50,7 +50,7 @@ class Planner {
   void set_entry(const ObservedEntry& entry, const std::optional<EntryTarget>& target);
   // Plans that the link `target` is added to `directory` (1), moved there (0) or removed (-1).
   void add_to_link_count(const EntryTarget& target, int32_t increment, InodeId directory = {},
-                         SessionId remover = {});
+                         SessionId remover = {}, std::optional<trash::Removal> removal = {});
 
   // True from feature version 4. It is constant, so that the steps of one plan agree.
   [[nodiscard]] bool records_links() const { return records_links_; }

@@ -113,7 +113,7 @@ Task<Result<rpc::Empty>> plan_rename(Planner& planner, const RenameRequest& requ
     co_return rpc::Empty();
   }
   planner.set_entry(source, std::nullopt);
-  if (replaced) CO_RETURN_IF_ERROR(co_await plan_link_removal(planner, *replaced));
+  if (replaced) CO_RETURN_IF_ERROR(co_await plan_link_removal(planner, credentials, destination));
   co_return rpc::Empty();
 }
 

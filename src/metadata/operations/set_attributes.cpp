@@ -15,8 +15,9 @@ Task<EncodedReply> plan_directory_attributes(Planner& planner,
   InodeRow& row = snapshot.row;
   if (request.size) co_return make_error(ErrorCode::kIsDirectory);
   const ChangeContext context = planner.get_leader().make_change_context();
+  const SpaceUse space_use = file::get_space_use(request, row);
   CO_RETURN_IF_ERROR(file::apply_attribute_changes(request, context, row));
-  CO_RETURN_IF_ERROR(planner.get_leader().get_space().admit_change(SpaceUse::kRewrite, directory));
+  CO_RETURN_IF_ERROR(planner.get_leader().get_space().admit_change(space_use, directory));
 
   SetDirectoryAttributes effect{directory, row.permissions};
   if (request.access_time) effect.access_time = row.access_time;

@@ -121,7 +121,9 @@ class LinkRepairPlanner {
     remove_entries();
     const InodeId parent = keeps_name ? name.directory : changes_.added_entries.front().directory;
     plan_.add_effect(get_home_shard(inode_), SetParent{inode_, parent});
-    co_return {};
+    if (parent == row.parent) co_return {};
+    CO_RETURN_IF_ERROR(co_await check_all_ancestors(planner_, row.parent));
+    co_return co_await check_all_ancestors(planner_, parent);
   }
 
   void remove_entries() {

@@ -1,6 +1,8 @@
 #include "metadata/session/expiry_broadcaster.h"
 
 #include "metadata/leader_context.h"
+#include "metadata/session/fence_relay.h"
+#include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::session {
 namespace {
@@ -16,26 +18,49 @@ Task<> ExpiryBroadcaster::run_broadcasts() {
   uint64_t next_position = get_loop().generate_random() % UINT32_MAX;
   while (true) {
     co_await sleep_for(leader_.get_options().sessions.tick_interval);
-    const uint64_t version = registry_.get_expiry_version();
     recipients_.resize(std::max(recipients_.size(), leader_.get_router().get_map().shards.size()));
-    std::shared_ptr<const FenceSessionsRequest> request;
+    if (version_ != registry_.get_expiry_version()) co_await publish_new_version();
     const size_t count =
         std::min(recipients_.size(), leader_.get_options().sessions.shard_calls_per_tick);
     for (size_t step = 0; step < count; ++step) {
       const auto index = static_cast<uint32_t>(next_position++ % recipients_.size());
       Recipient& recipient = recipients_[index];
-      if (recipient.is_sending || recipient.acknowledged_version == version ||
+      if (recipient.is_sending || recipient.acknowledged_version == version_ ||
           leader_.get_router().get_map().shards[index].is_abandoned) {
         continue;
       }
-      if (!request) {
-        request = std::make_shared<FenceSessionsRequest>(
-            FenceSessionsRequest{leader_.get_shard_id(), registry_.list_expired_sessions()});
-      }
       recipient.is_sending = true;
       Semaphore::Permit permit = co_await call_slots_.acquire();
-      leader_.spawn_task(send_to_shard(ShardId(index), request, version, std::move(permit)));
+      leader_.spawn_task(send_to_shard(ShardId(index), request_, version_, std::move(permit)));
     }
+  }
+}
+
+Task<> ExpiryBroadcaster::publish_new_version() {
+  FenceSessionsRequest fence{leader_.get_shard_id(), registry_.list_expired_sessions()};
+  const uint64_t base_version = std::exchange(version_, registry_.get_expiry_version());
+  const auto base_request = std::exchange(request_, std::make_shared<FenceSessionsRequest>(fence));
+  const Options& options = leader_.get_options().sessions;
+  if (leader_.get_router().get_map().feature_version < kFeatureVersion4 ||
+      recipients_.size() < options.relayed_fences_per_tick)
+    co_return;
+  if (base_request)
+    fence.expired_sessions =
+        compute_difference(fence.expired_sessions, base_request->expired_sessions);
+  // The request may wait for the current round, the pause after it, and its own round.
+  const Duration timeout =
+      options.tick_interval * (FenceRelay::kMaximumRoundTicks + 1) + 2 * kDefaultShardTimeout;
+  const Result<IntervalSet> fenced_shards = co_await leader_.get_router().call_leader(
+      kRelayShard, RelayFenceRequest{std::move(fence)}, timeout);
+  if (!fenced_shards) co_return;
+  for (size_t index = 0; index < recipients_.size(); ++index) {
+    Recipient& recipient = recipients_[index];
+    if (recipient.acknowledged_version != base_version || !contains_value(*fenced_shards, index)) {
+      record_coverage("session.relay_missed_shard");
+      continue;
+    }
+    recipient.acknowledged_version = version_;
+    recipient.acknowledged_request = request_;
   }
 }
 

@@ -18,6 +18,10 @@ Task<Result<ReportRound>> renew_session(ShardLeader& leader, KeepAliveRequest re
   return get_registry(leader).renew_session(std::move(request));
 }
 
+Task<Result<rpc::Empty>> adopt_session(ShardLeader& leader, AdoptSessionRequest request) {
+  return get_registry(leader).adopt_session(std::move(request));
+}
+
 Task<Result<rpc::Empty>> close_session(ShardLeader& leader, CloseSessionRequest request) {
   return get_registry(leader).close_session(request.session);
 }
@@ -43,7 +47,15 @@ Task<Result<rpc::Empty>> retain_inode(ShardLeader& leader, RetainInodeRequest re
 }
 
 Task<Result<rpc::Empty>> fence_sessions(ShardLeader& leader, FenceSessionsRequest request) {
-  return leader.get_sessions().get_fence().fence_sessions(std::move(request));
+  return leader.get_sessions().get_fence().fence_sessions({std::move(request)});
+}
+
+Task<Result<rpc::Empty>> fence_batch(ShardLeader& leader, FenceBatchRequest request) {
+  return leader.get_sessions().get_fence().fence_sessions(std::move(request.fences));
+}
+
+Task<Result<IntervalSet>> relay_fence(ShardLeader& leader, RelayFenceRequest request) {
+  return leader.get_sessions().get_relay().relay_fence(std::move(request.fence));
 }
 
 Task<Result<IntervalSet>> confirm_fences(ShardLeader& leader, ConfirmFencesRequest request) {
@@ -60,12 +72,15 @@ Task<Result<IntervalSet>> end_sessions(ShardLeader& leader, EndSessionsRequest r
 void register_handlers(MetadataService& service) {
   service.register_handler(&create_session);
   service.register_handler(&renew_session);
+  service.register_handler(&adopt_session);
   service.register_handler(&close_session, PeerRole::kAdministrator);
   service.register_handler(&begin_round);
   service.register_handler(&collect_reports);
   service.register_handler(&list_sessions, PeerRole::kAdministrator);
   service.register_handler(&retain_inode);
   service.register_handler(&fence_sessions);
+  service.register_handler(&fence_batch);
+  service.register_handler(&relay_fence);
   service.register_handler(&confirm_fences);
   service.register_handler(&end_sessions);
 }

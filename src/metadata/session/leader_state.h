@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/session/expiry_broadcaster.h"
+#include "metadata/session/fence_relay.h"
 #include "metadata/session/orphan_reclaimer.h"
 #include "metadata/session/session_fence.h"
 
@@ -13,6 +14,7 @@ class LeaderState {
       : leader_(leader),
         registry_(leader),
         broadcaster_(leader, registry_),
+        relay_(leader),
         fence_(leader, files),
         reclaimer_(leader, files.get_maintenance()) {}
 
@@ -20,6 +22,7 @@ class LeaderState {
 
   SessionRegistry& get_registry() { return registry_; }
   ExpiryBroadcaster& get_broadcaster() { return broadcaster_; }
+  FenceRelay& get_relay() { return relay_; }
   SessionFence& get_fence() { return fence_; }
   OrphanReclaimer& get_reclaimer() { return reclaimer_; }
 
@@ -27,6 +30,7 @@ class LeaderState {
   LeaderContext& leader_;
   SessionRegistry registry_;
   ExpiryBroadcaster broadcaster_;
+  FenceRelay relay_;
   SessionFence fence_;
   OrphanReclaimer reclaimer_;
 };

@@ -21,6 +21,23 @@ struct FenceSessionsRequest {
   IntervalSet expired_sessions;
 };
 
+// From a home shard to the FenceRelay. Returns the ids of the shards that have committed `fence`,
+// which may have only some of the ended ids. From feature version 4.
+struct RelayFenceRequest {
+  static constexpr MethodId kMethod{725};
+  using Response = IntervalSet;
+
+  FenceSessionsRequest fence;
+};
+
+// From the FenceRelay to every shard. Answered when all of `fences` are committed.
+struct FenceBatchRequest {
+  static constexpr MethodId kMethod{726};
+  using Response = rpc::Empty;
+
+  std::vector<FenceSessionsRequest> fences;
+};
+
 // To a home shard, from a shard on which its expired `sessions` have locks. Returns those of them
 // whose fence every shard has committed. From feature version 4.
 struct ConfirmFencesRequest {

@@ -26,6 +26,12 @@ struct Options {
   // The most shards that a home shard tells of expired sessions in one tick, and the most that poll
   // it for held inodes. In a cluster with more shards, both take several ticks.
   size_t shard_calls_per_tick = 512;
+  // With at least this many shards, a FenceRelay combines the broadcasts of all home shards, and
+  // calls this many shards per tick on average.
+  size_t relayed_fences_per_tick = 96;
+  // A reclamation cycle of one shard polls every home shard. Cycles are spaced so that the cluster
+  // begins about this many report rounds per tick.
+  size_t report_rounds_per_tick = 128;
   size_t session_limit_per_shard = 1'000'000;
   size_t held_inode_limit = kMaximumHeldInodeCount;
   // What the sessions of one credential name with the role kClient may have on one home shard.

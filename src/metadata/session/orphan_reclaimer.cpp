@@ -20,13 +20,42 @@ constexpr size_t kOrphansPerCommit = 256;
 constexpr Duration kIdleCyclePause = 30s;
 constexpr int kIdlePauseDivisor = 8;
 constexpr Duration kOrphanIdleTimeout = 1min;
+constexpr int64_t kMaximumCycleTicks = 120;
+// Cycles are not paced while at most this part of the cluster's capacity is available.
+constexpr uint64_t kLowSpaceDivisor = 10;
 
-// Every shard with orphans polls every home shard, so the interval grows with the number of shards.
+// Every shard with orphans polls every home shard, so the mean time between the starts of two
+// cycles grows with the product of their numbers. See journal/performance/background-fan-out.md.
+Duration get_cycle_interval(const LeaderContext& leader) {
+  const Options& options = leader.get_options().sessions;
+  const ClusterMap& map = leader.get_router().get_map();
+  return options.tick_interval *
+         std::min(static_cast<int64_t>(map.shards.size() * map.session_shard_count /
+                                       options.report_rounds_per_tick),
+                  kMaximumCycleTicks);
+}
+
 Duration get_poll_interval(const LeaderContext& leader) {
   const Options& options = leader.get_options().sessions;
   const size_t shard_count = leader.get_router().get_map().shards.size();
   return options.tick_interval *
          static_cast<int64_t>(1 + (shard_count - 1) / options.shard_calls_per_tick);
+}
+
+// A session learns of a round from one keep-alive, and reports with the next.
+Duration get_report_delay(const LeaderContext& leader) {
+  return 2 * leader.get_options().sessions.keep_alive_interval;
+}
+
+bool should_pace_cycles(const LeaderContext& leader) {
+  return get_cycle_interval(leader) > get_report_delay(leader);
+}
+
+// The threshold leaves time for a cycle and for the removal of its chunks before writes fail.
+bool is_space_needed(LeaderContext& leader) {
+  const uint64_t low_space_bytes = leader.get_router().get_total_bytes() / kLowSpaceDivisor;
+  return leader.get_space().is_restricted() ||
+         leader.get_router().get_available_bytes().value_or(UINT64_MAX) <= low_space_bytes;
 }
 
 }  // namespace
@@ -40,14 +69,29 @@ Task<Status> OrphanReclaimer::run_cycles() {
   while (true) {
     while (!has_new_orphans_ && !has_held_orphans_) co_await orphan_waiter_.wait();
     co_await wait_for_next_poll(kIdleCyclePause);
+    if (should_pace_cycles(leader_)) co_await wait_for_next_cycle();
     // An unlinked file that stays open causes no writes.
     const bool is_logged = std::exchange(has_new_orphans_, next_orphan_ != InodeId());
     has_held_orphans_ = false;
     retained_inodes_.clear();
     ReclamationCycle cycle;
     CO_ASSIGN_OR_RETURN(cycle.orphans, co_await list_orphans());
+    if (should_pace_cycles(leader_) && !cycle.orphans.empty()) {
+      // The jitter separates the cycles of shards whose first orphans came together.
+      const Duration interval = get_cycle_interval(leader_);
+      next_cycle_time_ = get_loop().get_time() + interval / 2 +
+                         Duration(get_loop().generate_random() % interval.count());
+    }
     await_other_home_shards(cycle, {.sessions = {kAllValues}});
     CO_RETURN_IF_ERROR(co_await finish_cycle(std::move(cycle), is_logged));
+  }
+}
+
+Task<> OrphanReclaimer::wait_for_next_cycle() {
+  while (get_loop().get_time() < next_cycle_time_ && next_orphan_ == InodeId() &&
+         !is_space_needed(leader_)) {
+    record_coverage("session.reclamation_paced");
+    co_await sleep_for(leader_.get_options().sessions.tick_interval);
   }
 }
 
@@ -74,8 +118,8 @@ Task<Status> OrphanReclaimer::finish_cycle(ReclamationCycle cycle, bool is_logge
     CO_ASSIGN_OR_RETURN(const bool has_changed, co_await poll_home_shards(cycle));
     if (cycle.awaited_reports.empty() || cycle.orphans.empty()) break;
     if (has_changed && is_logged) CO_RETURN_IF_ERROR(co_await cycle_log_.store_cycle(cycle));
-    co_await wait_for_next_poll(is_logged ? Duration()
-                                          : 2 * leader_.get_options().sessions.keep_alive_interval);
+    if (should_pace_cycles(leader_)) co_await sleep_for(get_report_delay(leader_));
+    co_await wait_for_next_poll(is_logged ? Duration() : get_report_delay(leader_));
   }
   for (size_t begin = 0; begin < cycle.orphans.size(); begin += kOrphansPerCommit) {
     const size_t count = std::min(kOrphansPerCommit, cycle.orphans.size() - begin);
@@ -148,6 +192,8 @@ Task<> OrphanReclaimer::poll_home_shard(AwaitedReports& awaited, std::vector<Ino
     const auto round = co_await router.call_leader(awaited.home_shard, BeginReportRoundRequest());
     if (!round) co_return;
     awaited.round = *round;
+    // Only a home shard without sessions could answer now.
+    if (should_pace_cycles(leader_)) co_return;
   }
   auto response = co_await router.call_leader(
       awaited.home_shard,
@@ -230,7 +276,11 @@ Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
   std::vector<file::EditOutcome> outcomes;
   storage::StepReceipt receipt;
   while (!inodes.empty()) {
-    const std::span<const InodeId> batch = inodes.first(std::min(kOrphansPerStep, inodes.size()));
+    co_await leader_.get_space().wait_for_credit();
+    // A step copies inline data to the history of snapshots, and is charged only afterwards.
+    const size_t step_size =
+        leader_.get_router().get_write_limit().is_unlimited() ? kOrphansPerStep : 1;
+    const std::span<const InodeId> batch = inodes.first(std::min(step_size, inodes.size()));
     inodes = inodes.subspan(batch.size());
     std::map<InodeId, uint64_t> newly_deferred_inodes;
     const auto reclaim_batch = [&](storage::View& view) -> Result<file::EditOutcome> {
@@ -249,12 +299,12 @@ Task<Status> OrphanReclaimer::reclaim_inodes(std::span<const InodeId> inodes) {
           continue;
         }
         view.erase_row(Key(Table::kOrphan, inode.value));
-        if (!row || row->link_count > 0) continue;
+        // An anonymous file may have been linked and removed since the cycle listed it.
+        if (!row || !row->is_orphan()) continue;
         file::reclaim_inode(view, inode, std::move(*row), leader_.get_options().files, outcome);
       }
       return outcome;
     };
-    co_await leader_.get_space().wait_for_credit();
     Result<file::EditOutcome> result = co_await leadership.evaluate_step(reclaim_batch, &receipt);
     // The history of very fragmented blocks can exceed a step, until its snapshots are deleted.
     if (has_error(result, ErrorCode::kValueTooLarge)) {

@@ -40,6 +40,8 @@ class OrphanReclaimer {
   Task<Result<rpc::Empty>> retain_inode(InodeId inode);
 
  private:
+  // Waits until next_cycle_time_, unless the last cycle left a backlog or space is short.
+  Task<> wait_for_next_cycle();
   // Waits between two polls of the home shards. The longer no orphan has been added, the longer it
   // waits, but at most for `idle_limit` more.
   Task<> wait_for_next_poll(Duration idle_limit);
@@ -67,6 +69,7 @@ class OrphanReclaimer {
   bool has_new_orphans_ = true;
   bool has_held_orphans_ = false;
   TimePoint last_orphan_time_ = get_loop().get_time();
+  TimePoint next_cycle_time_;
   WaitList orphan_waiter_;
   // Where the next cycle starts, so that a full batch of held orphans cannot hide the others.
   InodeId next_orphan_;

@@ -15,20 +15,37 @@ constexpr size_t kPurgedIntervalsPerCommit = 128;
 constexpr size_t kPurgedRecordsPerStep = 512;
 // Each of these reads another row.
 constexpr size_t kPurgedLocksPerStep = 16;
+// Bounds the scans of a fence's step.
+constexpr size_t kMaximumProbedIntervalCount = 64;
+constexpr std::array kPurgedTables{Table::kLockedInode, Table::kRequestRecord};
 constexpr Duration kFirstFetchRetryDelay = 20ms;
 
 IntervalSet load_unpurged_sessions(storage::View& view) {
   return view.get_row<IntervalSet>(Key(Table::kUnpurgedSessions)).value_or(IntervalSet());
 }
 
+// Most sessions have no row on most shards, where the purge would cost a second log entry.
+bool may_need_purge(storage::View& view, const IntervalSet& sessions) {
+  if (sessions.size() > kMaximumProbedIntervalCount) return true;
+  return std::ranges::any_of(sessions, [&](const Interval interval) {
+    return std::ranges::any_of(kPurgedTables, [&](const Table table) {
+      return !view.scan_rows(Key(table, interval.first), Key(table, interval.last).get_prefix_end(),
+                             1)
+                  .empty();
+    });
+  });
+}
+
 }  // namespace
 
-Task<Result<rpc::Empty>> SessionFence::fence_sessions(FenceSessionsRequest request) {
+Task<Result<rpc::Empty>> SessionFence::fence_sessions(std::vector<FenceSessionsRequest> fences) {
   const auto add_sessions = [&](storage::View& view) -> Result<rpc::Empty> {
-    const IntervalSet unpurged = load_unpurged_sessions(view);
-    const IntervalSet added = leader_.get_expired_sessions().add_sessions(view, request.home_shard,
-                                                                          request.expired_sessions);
-    if (!added.empty()) schedule_purge(view, compute_union(unpurged, added));
+    IntervalSet added;
+    for (const auto& [home_shard, sessions] : fences)
+      added = compute_union(
+          added, leader_.get_expired_sessions().add_sessions(view, home_shard, sessions));
+    if (may_need_purge(view, added))
+      schedule_purge(view, compute_union(load_unpurged_sessions(view), added));
     return rpc::Empty();
   };
   co_return co_await leader_.get_leadership().execute_step(add_sessions);
@@ -50,7 +67,8 @@ Task<Status> SessionFence::fence_home_shard(ShardId home_shard, EndSessionsReque
   Result<IntervalSet> sessions;
   while (!(sessions = co_await leader_.get_router().call_leader(home_shard, request)))
     co_await sleep_for(backoff.take_delay());
-  CO_RETURN_IF_ERROR(co_await fence_sessions({home_shard, std::move(*sessions)}));
+  std::vector<FenceSessionsRequest> fences{{home_shard, std::move(*sessions)}};
+  CO_RETURN_IF_ERROR(co_await fence_sessions(std::move(fences)));
   leader_.get_expired_sessions().get_unfenced_home_shards().erase(home_shard);
   co_return co_await leader_.get_leadership().execute_step([&](storage::View& view) {
     view.erase_row(Key(Table::kUnfencedHomeShard, home_shard.value));
@@ -96,7 +114,7 @@ Task<Status> SessionFence::run_purges() {
 
 Task<Status> SessionFence::purge_sessions(IntervalSet sessions) {
   IntervalSet lock_holders;
-  for (const Table table : std::array{Table::kLockedInode, Table::kRequestRecord}) {
+  for (const Table table : kPurgedTables) {
     for (auto begin = sessions.begin(); begin != sessions.end();) {
       const auto end =
           std::ranges::lower_bound(sessions, begin->first + kPurgeIdSpan, {}, &Interval::first);

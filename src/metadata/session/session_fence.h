@@ -22,7 +22,7 @@ class SessionFence {
  public:
   SessionFence(LeaderContext& leader, file::LeaderState& files) : leader_(leader), files_(files) {}
 
-  Task<Result<rpc::Empty>> fence_sessions(FenceSessionsRequest request);
+  Task<Result<rpc::Empty>> fence_sessions(std::vector<FenceSessionsRequest> fences);
   // Returns false, and does nothing, if `session` has not expired.
   Task<Result<bool>> repeat_purge(SessionId session);
   // Runs for the whole term, and begins with the sessions that earlier leaders left.

@@ -212,6 +212,25 @@ Status SessionRegistry::store_report(LiveSession& session, KeepAliveRequest& req
   return {};
 }
 
+Task<Result<rpc::Empty>> SessionRegistry::adopt_session(AdoptSessionRequest request) {
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<rpc::Empty> {
+        if (!is_session_live(view, request.session)) return make_error(ErrorCode::kSessionExpired);
+        SessionRow& row = sessions_.at(request.session).row;
+        const PeerIdentity& credential = request.credential;
+        if (!row.credential || row.credential->name != credential.name ||
+            row.credential->role != credential.role ||
+            row.credential->export_path != credential.export_path) {
+          return make_error(ErrorCode::kUnauthenticated,
+                            "session {} belongs to a credential of another name, role or export",
+                            request.session);
+        }
+        row.credential = credential;
+        view.put_row(make_session_key(request.session), row);
+        return rpc::Empty();
+      });
+}
+
 Task<Result<rpc::Empty>> SessionRegistry::close_session(SessionId session) {
   CO_RETURN_IF_ERROR(co_await end_sessions({&session, 1}, /*requires_timeout=*/false));
   co_return rpc::Empty();

@@ -43,6 +43,7 @@ class SessionRegistry {
 
   Task<Result<CreateSessionResponse>> create_session(CreateSessionRequest request);
   Task<Result<ReportRound>> renew_session(KeepAliveRequest request);
+  Task<Result<rpc::Empty>> adopt_session(AdoptSessionRequest request);
   Task<Result<rpc::Empty>> close_session(SessionId session);
   // See EndSessionsRequest.
   Task<Status> end_all_sessions(uint64_t recovery_nonce);

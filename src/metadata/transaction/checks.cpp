@@ -65,7 +65,8 @@ InodeState make_inode_state(const InodeRow& row) {
   return {.permissions = row.permissions,
           .is_unlinked = row.link_count == 0,
           .has_maximum_link_count = row.link_count >= kMaximumLinkCount,
-          .layout_version = row.layout_version};
+          .layout_version = row.layout_version,
+          .trash_sequence = row.trash_sequence};
 }
 
 const CheckEntry* find_entry_check(const ParticipantPlan& steps, const HashedName& entry) {

@@ -9,6 +9,7 @@
 #include "metadata/messages.h"
 #include "metadata/transaction/ancestor_validator.h"
 #include "metadata/transaction/invariants.h"
+#include "metadata/transaction/recall_wait.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
@@ -96,6 +97,7 @@ Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Attempt& attempt, c
   const bool is_distributed =
       attempt.early_intent_ || std::ranges::any_of(plan.remote_steps_, needs_intent);
   Status status;
+  RecallWait recalls(leases_);
   // The attempt dies with this term, so the coordinator's own locks need not be logged.
   if (LockClaims claims = list_claims(plan.local_steps_); !locks.holds_claims(claims)) {
     const WaitPolicy policy =
@@ -105,17 +107,20 @@ Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Attempt& attempt, c
   if (status.has_value() && is_distributed) {
     // The local recalls run in parallel with those of the participants. The commit waits for them.
     static_cast<void>(co_await leader_.get_leadership().evaluate_step([&](storage::View& view) {
-      return leases_.admit_change(list_changed_leases(view, plan.local_steps_));
+      return recalls.start_recalls(list_changed_leases(view, plan.local_steps_));
     }));
     status = co_await prepare_intents(plan, attempt, locks.get_age(), record.intents);
     reach_crash_point("metadata.before_commit");
   }
   if (status.has_value() && !std::ranges::all_of(plan.remote_steps_, needs_intent)) {
+    // A validation leaves nothing that refuses a subtree key. The reads that follow such a grant
+    // must therefore wait for this outcome, here as at the participants.
+    if (!is_bug_planted("export_cache.reader_ignores_coordinator")) locks.mark_as_intent();
     status = co_await validate_ancestors(plan, locks.get_age());
   }
 
   storage::StepReceipt receipt;
-  if (status.has_value()) {
+  for (bool is_due = status.has_value(); is_due;) {
     // Taken after the prepares, so that it is later than every time stored on a participant.
     record.commit_time = leader_.get_time();
     status = co_await leader_.get_leadership().evaluate_step(
@@ -124,14 +129,16 @@ Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Attempt& attempt, c
           if (leader_.are_changes_suspended()) return make_error(ErrorCode::kConflict);
           RETURN_IF_ERROR(validate_checks(view, plan.local_steps_));
           check_transaction_invariants(plan.local_steps_, plan.remote_steps_, record.intents);
-          RETURN_IF_ERROR(leases_.admit_change(list_changed_leases(view, plan.local_steps_)));
+          RETURN_IF_ERROR(recalls.admit_change(list_changed_leases(view, plan.local_steps_)));
           RETURN_IF_ERROR(on_commit(view));
           RETURN_IF_ERROR(
               apply_effects(leader_, observer_, view, plan.local_steps_, record.commit_time));
           if (is_distributed) view.insert_row(make_commit_key(attempt.get_id()), record);
+          leases_.resume_grants_after_split(plan.local_steps_);
           return {};
         },
         &receipt);
+    is_due = has_error(status, ErrorCode::kConflict) && co_await recalls.wait_for_retry();
   }
   std::move(release_locks).Invoke();
   if (!status.has_value()) {

@@ -78,8 +78,9 @@ class EffectWriter {
         row.anonymous_state = AnonymousState::kWasLinked;
         view_.erase_row(Key(Table::kOrphan, effect.inode.value));
       }
+      take_from_trash(row);
       row.link_count += effect.increment;
-      if (row.link_count == 0) add_orphan(effect.inode, {effect.remover});
+      if (row.link_count == 0) record_last_removal(effect, row);
       if (row.type != FileType::kDirectory) update_link_directories(effect, row);
     });
   }
@@ -104,8 +105,10 @@ class EffectWriter {
   }
 
   void operator()(const SetPartitionPermissions& effect) {
-    update_row<PartitionRow>(make_partition_key(effect.directory),
-                             [&](PartitionRow& row) { row.permissions = effect.permissions; });
+    update_row<PartitionRow>(make_partition_key(effect.directory), [&](PartitionRow& row) {
+      const Permissions previous = std::exchange(row.permissions, effect.permissions);
+      if (is_bug_planted("acl.partition_keeps_acls")) row.permissions.acls = previous.acls;
+    });
     if (!effect.overrides_time) return;
     update_row<PartitionCounters>(make_counters_key(effect.directory), override_partition_time);
     if (leader_.get_shard_id() != get_home_shard(effect.directory)) return;
@@ -201,6 +204,7 @@ class EffectWriter {
     }
     update_inode(effect.inode, [&](InodeRow& row) {
       row.link_count = effect.link_count;
+      take_from_trash(row);
       erase_link_directories(view_, effect.inode, row);
     });
     const Key orphan_key(Table::kOrphan, effect.inode.value);
@@ -233,6 +237,25 @@ class EffectWriter {
         row.link_directory = is_known ? effect.link_directory : InodeId();
       }
     }
+  }
+
+  void record_last_removal(const AddToLinkCount& effect, InodeRow& row) {
+    if (effect.removal &&
+        !trash::expires_all_rows(leader_.get_router().get_trash_pressure(), row.type)) {
+      trash::add_to_trash(view_, row,
+                          {.inode = effect.inode,
+                           .removal = *effect.removal,
+                           .removal_time = context_.now,
+                           .remover = effect.remover});
+    } else if (effect.removal) {
+      record_coverage("trash.retention_shortened");
+    }
+    if (row.trash_sequence == TrashSequence()) add_orphan(effect.inode, {effect.remover});
+  }
+
+  void take_from_trash(InodeRow& row) {
+    if (row.trash_sequence != TrashSequence())
+      trash::erase_trash_row(view_, std::exchange(row.trash_sequence, {}));
   }
 
   void add_orphan(InodeId inode, const OrphanRow& row = {}) {

@@ -117,7 +117,8 @@ class LockHolder {
   Task<Status> reserve_locks(LockClaims claims, Duration timeout);
   // Grants `claims` without a check, for an intent that an earlier leader logged.
   void restore_locks(LockClaims claims);
-  // Declares that the locks protect a logged intent. Only such locks delay readers.
+  // Declares that the locks protect a logged intent, or a move that validates its ancestors. Only
+  // such locks delay readers.
   void mark_as_intent();
   void release_locks();
 

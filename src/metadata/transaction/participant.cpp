@@ -4,6 +4,7 @@
 
 #include "metadata/damage.h"
 #include "metadata/leader_context.h"
+#include "metadata/transaction/recall_wait.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::metadata {
@@ -43,19 +44,23 @@ Task<Result<IntentId>> Participant::prepare_intent(PrepareRequest request) {
     co_return co_await confirm_existing_intent(intent);
   }
   const IntentId id{leader_.issue_id()};
-  co_return co_await leader_.get_leadership().execute_step(
-      [&](storage::View& view) -> Result<IntentId> {
-        if (leader_.are_changes_suspended()) return make_error(ErrorCode::kConflict);
-        RETURN_IF_ERROR(validate_checks(view, intent.steps));
-        LeaseKeyList lease_keys = list_changed_leases(view, intent.steps);
-        RETURN_IF_ERROR(leases_.admit_change(lease_keys));
-        auto change = std::make_unique<LeaseTable::PendingChange>(leases_, std::move(lease_keys));
-        view.insert_row(make_intent_key(id), intent);
-        register_intent(id, {std::move(locks), std::move(change), intent.attempt,
-                             get_loop().get_time() + kOutcomeQueryDelay});
-        reach_crash_point("metadata.after_prepare");
-        return id;
-      });
+  RecallWait recalls(leases_);
+  const auto step = [&](storage::View& view) -> Result<IntentId> {
+    if (leader_.are_changes_suspended()) return make_error(ErrorCode::kConflict);
+    RETURN_IF_ERROR(validate_checks(view, intent.steps));
+    LeaseKeyList lease_keys = list_changed_leases(view, intent.steps);
+    RETURN_IF_ERROR(recalls.admit_change(lease_keys));
+    auto change = std::make_unique<LeaseTable::PendingChange>(leases_, std::move(lease_keys));
+    view.insert_row(make_intent_key(id), intent);
+    register_intent(id, {std::move(locks), std::move(change), intent.attempt,
+                         get_loop().get_time() + kOutcomeQueryDelay});
+    reach_crash_point("metadata.after_prepare");
+    return id;
+  };
+  Result<IntentId> result = co_await leader_.get_leadership().execute_step(step);
+  while (has_error(result, ErrorCode::kConflict) && co_await recalls.wait_for_retry())
+    result = co_await leader_.get_leadership().execute_step(step);
+  co_return result;
 }
 
 // A prepare that the router has resent conflicts with the intent of its first copy.
@@ -81,7 +86,11 @@ Task<Result<rpc::Empty>> Participant::validate_steps(ValidateRequest request) {
       list_claims(request.steps), WaitPolicy::kWaitForYounger, kPrepareLockTimeout));
   storage::StepReceipt receipt;
   CO_RETURN_IF_ERROR(co_await leader_.get_leadership().evaluate_step(
-      [&](storage::View& view) { return validate_checks(view, request.steps); }, &receipt));
+      [&](storage::View& view) -> Status {
+        RETURN_IF_ERROR(validate_checks(view, request.steps));
+        return leases_.admit_change(list_changed_leases(view, request.steps));
+      },
+      &receipt));
   locks.release_locks();
   CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step(receipt));
   co_return rpc::Empty();
@@ -101,6 +110,7 @@ Task<Result<rpc::Empty>> Participant::resolve_intent(ResolveRequest request) {
           const Status status =
               apply_effects(leader_, observer_, view, intent->steps, *request.commit_time);
           if (!status.has_value()) report_damage(describe_error(status.error()));
+          leases_.resume_grants_after_split(intent->steps);
         }
         view.erase_row(key);
         intents_.erase(request.intent);

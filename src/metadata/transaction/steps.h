@@ -10,6 +10,7 @@
 
 #include "metadata/directory_rows.h"
 #include "metadata/transaction/lock_table.h"
+#include "metadata/trash/rows.h"
 
 namespace reelfs::metadata {
 
@@ -37,6 +38,7 @@ struct InodeState {
   bool is_unlinked = false;
   bool has_maximum_link_count = false;
   LayoutVersion layout_version;
+  TrashSequence trash_sequence;
 
   friend bool operator==(const InodeState&, const InodeState&) = default;
 };
@@ -78,7 +80,7 @@ struct CreateInode {
   InodeId inode;
   InodeRow row;
 };
-// Also advances the change time. An inode without links becomes an orphan.
+// Also advances the change time. An inode without links becomes an orphan or enters the trash.
 struct AddToLinkCount {
   InodeId inode;
   int32_t increment = 0;
@@ -88,6 +90,8 @@ struct AddToLinkCount {
   std::optional<LinkId> link;
   // See OrphanRow.
   SessionId remover;
+  // Lets the inode enter the trash if this is its last link. From feature version 4.
+  std::optional<trash::Removal> removal;
 };
 // Records the directory of an existing link, and changes no attribute. From feature version 4.
 struct RecordLink {

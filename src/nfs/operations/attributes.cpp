@@ -1,3 +1,5 @@
+#include "gateway/quota_view.h"
+#include "nfs/acl_translation.h"
 #include "nfs/attribute_codec.h"
 #include "nfs/operations/operations.h"
 
@@ -17,7 +19,8 @@ Task<Status> encode_current_attributes(Compound& compound, Bitmap requested, Xdr
   if (requested.has_attribute(Attribute::kWriteSizeLimit) &&
       compound.get_session().accepts_change_type()) {
     requested =
-        requested & get_supported_attributes(std::exchange(minor_version, kExtendedMinorVersion));
+        requested & get_supported_attributes(std::exchange(minor_version, kExtendedMinorVersion),
+                                             compound.get_map().feature_version);
     requested.add_attribute(Attribute::kChangeType);
   }
   encode_attributes(
@@ -30,7 +33,8 @@ Task<Status> encode_current_attributes(Compound& compound, Bitmap requested, Xdr
 Task<Status> compare_attributes(Compound& compound, const AttributeList& list, bool expects_equal,
                                 NfsStatus failure) {
   CO_RETURN_IF_ERROR(compound.get_current_handle());
-  if (list.attributes.has_any_of(~get_supported_attributes(compound.get_minor_version()))) {
+  if (list.attributes.has_any_of(~get_supported_attributes(compound.get_minor_version(),
+                                                           compound.get_map().feature_version))) {
     co_return make_error(NfsStatus::kAttributeNotSupported);
   }
   if (list.attributes.has_attribute(Attribute::kReadError)) {
@@ -102,21 +106,64 @@ Task<Status> assign_owner(Compound& compound, OwnerKind kind, std::string_view n
   co_return Status();
 }
 
+// Replaces the names in `aces` by numbers.
+Task<Status> resolve_principals(Compound& compound, std::vector<Ace>& aces) {
+  std::map<std::pair<OwnerKind, std::string>, uint32_t> ids;
+  for (Ace& ace : aces) {
+    if (!has_named_principal(ace)) continue;
+    const OwnerKind kind =
+        (ace.flags & Ace::kIdentifiesGroup) != 0 ? OwnerKind::kGroup : OwnerKind::kUser;
+    const auto [position, is_new] = ids.try_emplace({kind, ace.principal});
+    if (is_new) {
+      CO_ASSIGN_OR_RETURN(position->second, co_await resolve_owner(compound, kind, ace.principal));
+    }
+    ace.principal = std::to_string(position->second);
+  }
+  co_return Status();
+}
+
+// Defers a refusal, like assign_owner.
+Task<Status> assign_acls(Compound& compound, std::vector<Ace> aces, SetAttributesRequest& request) {
+  const Status status = co_await resolve_principals(compound, aces);
+  if (metadata::has_transient_error(status)) co_return status;
+  compound.defer_refusal(status);
+  compound.defer_refusal(
+      convert_to_posix_acls(aces, compound.current_file->handle.type).map([&](PosixAcls acls) {
+        request.access_acl = std::move(acls.access_acl);
+        request.default_acl = std::move(acls.default_acl);
+      }));
+  co_return Status();
+}
+
+Task<Result<AttributeChanges>> resolve_attribute_changes(Compound& compound,
+                                                         const AttributeList& list) {
+  CO_ASSIGN_OR_RETURN(AttributeChanges changes, decode_attribute_changes(list));
+  SetAttributesRequest& request = changes.request;
+  CO_RETURN_IF_ERROR(
+      co_await assign_owner(compound, OwnerKind::kUser, changes.user_name, request.user));
+  CO_RETURN_IF_ERROR(
+      co_await assign_owner(compound, OwnerKind::kGroup, changes.group_name, request.group));
+  if (changes.acl) CO_RETURN_IF_ERROR(co_await assign_acls(compound, *changes.acl, request));
+  co_return changes;
+}
+
 }  // namespace
 
-Task<Result<SetAttributesRequest>> resolve_attribute_changes(Compound& compound,
-                                                             const AttributeList& list) {
-  OwnerNames names;
-  CO_ASSIGN_OR_RETURN(SetAttributesRequest request, decode_attribute_changes(list, &names));
-  CO_RETURN_IF_ERROR(co_await assign_owner(compound, OwnerKind::kUser, names.user, request.user));
-  CO_RETURN_IF_ERROR(
-      co_await assign_owner(compound, OwnerKind::kGroup, names.group, request.group));
-  co_return request;
+Task<Result<AttributeChanges>> resolve_initial_attributes(Compound& compound,
+                                                          const AttributeList& list) {
+  // A second step would set the ACL, and the new inode would be accessible until then.
+  if (list.attributes.has_attribute(Attribute::kAcl))
+    co_return make_error(NfsStatus::kAttributeNotSupported);
+  co_return co_await resolve_attribute_changes(compound, list);
 }
 
 Task<Result<FileSystemUsage>> read_usage_for(Compound& compound, Bitmap attributes) {
   if (!attributes.has_any_of(kUsageAttributes)) co_return FileSystemUsage();
-  co_return co_await compound.get_services().read_usage();
+  LaneServices& services = compound.get_services();
+  CO_ASSIGN_OR_RETURN(const FileSystemUsage usage, co_await services.read_usage());
+  if (!compound.current_file || compound.current_file->authorization.is_empty()) co_return usage;
+  co_return co_await gateway::apply_export_quotas(
+      services.router, services.gateway.get_namespace_reader(), compound.get_export_root(), usage);
 }
 
 Task<Status> execute_operation(Compound& compound, const AccessOperation& operation) {
@@ -164,9 +211,12 @@ Task<Status> execute_operation(Compound& compound, const SetAttributesOperation&
     compound.get_output().write_values(Bitmap());
     co_return Status();
   }
+  if (operation.attributes.attributes.has_attribute(Attribute::kModeAndUmask))
+    co_return make_error(NfsStatus::kInvalidArgument);
   compound.defer_refusal(compound.check_export_is_writable());
-  CO_ASSIGN_OR_RETURN(SetAttributesRequest request,
+  CO_ASSIGN_OR_RETURN(AttributeChanges changes,
                       co_await resolve_attribute_changes(compound, operation.attributes));
+  SetAttributesRequest& request = changes.request;
   if (request.size) {
     CO_RETURN_IF_ERROR(check_is_regular_file(handle.type));
     CO_ASSIGN_OR_RETURN(request.token, co_await authorize_write(compound, operation.state));

@@ -86,7 +86,9 @@ Task<std::optional<uint64_t>> read_counter_before(Compound& compound, InodeId di
       directory, compound.follows_other_lane());
 }
 
-void move_initial_attributes(SetAttributesRequest& changes, CreateRequest& request) {
+void move_initial_attributes(AttributeChanges& initial, CreateRequest& request) {
+  SetAttributesRequest& changes = initial.request;
+  request.umasked_bits = initial.umasked_bits;
   const bool is_directory = request.type == FileType::kDirectory;
   request.mode = std::exchange(changes.mode, {})
                      .value_or(is_directory ? kDefaultDirectoryMode : kDefaultFileMode);
@@ -128,9 +130,10 @@ Task<Status> execute_operation(Compound& compound, const CreateOperation& operat
       .symlink_target = std::string(operation.symlink_target)};
   CO_ASSIGN_OR_RETURN(request.entry, co_await make_new_entry(compound, operation.name));
   CO_ASSIGN_OR_RETURN(request.type, convert_created_type(operation.type));
-  CO_ASSIGN_OR_RETURN(SetAttributesRequest changes,
-                      co_await resolve_attribute_changes(compound, operation.attributes));
-  move_initial_attributes(changes, request);
+  CO_ASSIGN_OR_RETURN(AttributeChanges initial,
+                      co_await resolve_initial_attributes(compound, operation.attributes));
+  move_initial_attributes(initial, request);
+  SetAttributesRequest& changes = initial.request;
   if (changes.size || (request.type == FileType::kSymlink && request.symlink_target.empty())) {
     co_return make_error(NfsStatus::kInvalidArgument);
   }

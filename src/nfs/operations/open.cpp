@@ -84,10 +84,6 @@ class OpenExecution {
     file.state = state;
     // The lookup of a resent request may have entered an export that has taken the name since.
     file.handle.export_root = start.export_root;
-    CO_RETURN_IF_ERROR(co_await compound_.add_open_rights(added.open, file.authorization));
-    if (const auto& roots = added.open.authorizing_roots; !roots.empty())
-      compound_.get_services().node.open_exports.store_root(compound_.get_client(), state,
-                                                            roots.back());
     if (found && found->inode == state.inode) file.attributes = *found;
     // No clock can rule out a reclamation since find_file, because it may have been stopped.
     if (!is_snapshot_inode(state.inode)) CO_RETURN_IF_ERROR(co_await retain_inode(state));
@@ -158,7 +154,18 @@ class OpenExecution {
     if (is_own_creation_) co_return attributes;
     CO_RETURN_IF_ERROR(check_is_regular_file(attributes.type));
     CO_RETURN_IF_ERROR(check_permissions(attributes));
+    if (requests_change() && attributes.link_count > 1 && !opens_current_file(operation_))
+      CO_RETURN_IF_ERROR(co_await check_handle_is_writable(attributes.inode));
     co_return attributes;
+  }
+
+  // The directory may have left the export of its handle, in which `inode` has another link. The
+  // rules of that export apply to each WRITE, so they must also precede the truncation.
+  Task<Status> check_handle_is_writable(InodeId inode) {
+    const SelectedFile child = compound_.make_child_file(inode, FileType::kRegular);
+    if (child.authorization.has_root(child.handle.export_root)) co_return Status();
+    CO_ASSIGN_OR_RETURN(const SelectedFile file, co_await compound_.resolve_handle(child.handle));
+    co_return file.authorization.check_writable(inode);
   }
 
   Task<Result<Attributes>> find_by_name() {
@@ -189,8 +196,9 @@ class OpenExecution {
 
   Task<Result<Attributes>> create_file(EntryName entry) {
     const bool has_verifier = operation_.create_mode >= CreateMode::kExclusive;
-    CO_ASSIGN_OR_RETURN(SetAttributesRequest changes,
-                        co_await resolve_attribute_changes(compound_, operation_.attributes));
+    CO_ASSIGN_OR_RETURN(AttributeChanges initial,
+                        co_await resolve_initial_attributes(compound_, operation_.attributes));
+    SetAttributesRequest& changes = initial.request;
     if (has_verifier && (changes.access_time || changes.modification_time)) {
       co_return make_error(NfsStatus::kInvalidArgument);
     }
@@ -200,7 +208,7 @@ class OpenExecution {
                           .entry = std::move(entry),
                           .is_exclusive = operation_.create_mode == CreateMode::kGuarded};
     request.open_slot = compound_.make_request_id(OperationPhase::kExecute).slot;
-    move_initial_attributes(changes, request);
+    move_initial_attributes(initial, request);
     if (has_verifier) store_verifier(request);
     counter_before_ = co_await read_counter_before(compound_, request.entry.directory);
     CO_ASSIGN_OR_RETURN(const CreateResponse response, co_await compound_.call_gateway(request));
@@ -239,10 +247,13 @@ class OpenExecution {
     request.modification_time = WallTime(std::chrono::seconds(static_cast<uint32_t>(verifier)));
   }
 
+  [[nodiscard]] bool requests_change() const {
+    return (mode_.access & kNfsShareWrite) != 0 || changes_.size;
+  }
+
   // To execute a file, a client opens it for reading.
   [[nodiscard]] Status check_permissions(const Attributes& attributes) const {
-    if ((mode_.access & kNfsShareWrite) != 0 || changes_.size)
-      RETURN_IF_ERROR(compound_.check_access(attributes, kAccessWrite));
+    if (requests_change()) RETURN_IF_ERROR(compound_.check_access(attributes, kAccessWrite));
     if ((mode_.access & kNfsShareRead) == 0 || compound_.check_access(attributes, kAccessExecute))
       return {};
     return compound_.check_access(attributes, kAccessRead);
@@ -261,11 +272,10 @@ class OpenExecution {
       home::AddOpenRequest request{id, found->inode,
                                    hash_state_owner(compound_.get_map(), operation_.owner), mode_};
       request.export_root = export_root;
-      if (export_root == kAnyExportRoot && !compound_.current_file->authorization.is_empty()) {
-        const bool is_change = (mode_.access & kNfsShareWrite) != 0;
-        request.authorizing_root =
-            compound_.current_file->authorization.select_grant(is_change).root;
-      }
+      // A refused reclaim would discard the client's buffered data.
+      request.excludes_other_writers = (mode_.access & kNfsShareWrite) != 0 &&
+                                       operation_.claim != Claim::kReclaim &&
+                                       compound_.get_map().feature_version >= kFeatureVersion4;
       co_return co_await compound_.call_home(request);
     }
     if (is_transient(found.error().code) || (!compound_.may_be_resend() && !changes_.size)) {

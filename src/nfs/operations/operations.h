@@ -1,6 +1,7 @@
 // The operations of a COMPOUND. Each appends its result to the compound's output.
 #pragma once
 
+#include "nfs/attribute_codec.h"
 #include "nfs/compound.h"
 #include "runtime/wait_for_all.h"
 
@@ -40,17 +41,18 @@ Task<Status> execute_operation(Compound& compound, const VerifyOperation& operat
 Task<Status> execute_operation(Compound& compound, const VerifyDifferentOperation& operation);
 // Returns the file system's usage if `attributes` need it.
 Task<Result<FileSystemUsage>> read_usage_for(Compound& compound, Bitmap attributes);
-// Decodes `list`, and asks the node's name service for the ids of owners that are names.
-Task<Result<SetAttributesRequest>> resolve_attribute_changes(Compound& compound,
-                                                             const AttributeList& list);
+// Decodes the `list` of a create, and asks the node's name service for the ids of owners that are
+// names.
+Task<Result<AttributeChanges>> resolve_initial_attributes(Compound& compound,
+                                                          const AttributeList& list);
 
 // entries.cpp
 Task<Status> execute_operation(Compound& compound, const CreateOperation& operation);
 Task<Status> execute_operation(Compound& compound, const LinkOperation& operation);
 Task<Status> execute_operation(Compound& compound, const RemoveOperation& operation);
 Task<Status> execute_operation(Compound& compound, const RenameOperation& operation);
-// Moves the values that a create can set from `changes` to `request`.
-void move_initial_attributes(SetAttributesRequest& changes, CreateRequest& request);
+// Moves the values that a create can set from `initial` to `request`.
+void move_initial_attributes(AttributeChanges& initial, CreateRequest& request);
 // Applies the other `changes` to the new inode `created`. The creation has succeeded, so a refusal
 // only removes them from `set_attributes`.
 Task<Status> apply_remaining_attributes(Compound& compound, SetAttributesRequest changes,

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <initializer_list>
+#include <string>
 #include <string_view>
 
 namespace reelfs::nfs {
@@ -22,6 +23,7 @@ enum class Attribute : uint8_t {
   kUniqueHandles = 9,
   kLeaseTime = 10,
   kReadError = 11,
+  kAcl = 12,
   kAclSupport = 13,
   kCanSetTime = 15,
   kCaseInsensitive = 16,
@@ -58,6 +60,7 @@ enum class Attribute : uint8_t {
   kExclusiveCreateAttributes = 75,
   // Of NFSv4.2.
   kChangeType = 79,
+  kModeAndUmask = 81,
   kExtendedAttributeSupport = 82,
 };
 
@@ -135,6 +138,35 @@ enum class ObjectType : uint32_t {
   kSymlink,
   kSocket,
   kFifo,
+};
+
+enum class AceType : uint32_t { kAllow, kDeny };
+
+// nfsace4
+struct Ace {
+  // Bits of `flags`.
+  static constexpr uint32_t kFileInherit = 0x1;
+  static constexpr uint32_t kDirectoryInherit = 0x2;
+  static constexpr uint32_t kInheritOnly = 0x8;
+  static constexpr uint32_t kIdentifiesGroup = 0x40;
+  static constexpr uint32_t kInherited = 0x80;
+  // Bits of `rights`.
+  static constexpr uint32_t kReadData = 0x1;
+  static constexpr uint32_t kWriteData = 0x2;
+  static constexpr uint32_t kAppendData = 0x4;
+  static constexpr uint32_t kExecute = 0x20;
+  static constexpr uint32_t kDeleteChild = 0x40;
+  static constexpr uint32_t kReadAttributes = 0x80;
+  static constexpr uint32_t kWriteAttributes = 0x100;
+  static constexpr uint32_t kDelete = 0x10000;
+  static constexpr uint32_t kReadAcl = 0x20000;
+  static constexpr uint32_t kWriteAcl = 0x40000;
+  static constexpr uint32_t kSynchronize = 0x100000;
+
+  AceType type = AceType::kAllow;
+  uint32_t flags = 0;
+  uint32_t rights = 0;
+  std::string principal;
 };
 
 // nfstime4

@@ -154,7 +154,7 @@ class XdrDecoder {
       boost::endian::big_to_native_inplace(value);
     } else if constexpr (kIsInstance<T, StrongId>) {
       read_into(value.value);
-    } else if constexpr (std::is_same_v<T, std::string_view>) {
+    } else if constexpr (std::is_same_v<T, std::string_view> || std::is_same_v<T, std::string>) {
       value = read_fixed_opaque(read_value<uint32_t>());
     } else if constexpr (codec_detail::kIsArray<T>) {
       read_fixed_opaque(value.size()).copy(value.data(), value.size());

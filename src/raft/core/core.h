@@ -45,6 +45,8 @@ class Core {
   void set_can_lead(bool can_lead) {
     must_respond_ |= std::exchange(can_lead_, can_lead) != can_lead;
   }
+  // A follower that ignores entries still answers, but reports no gap, so nothing is resent.
+  void set_ignores_entries(bool ignores_entries) { ignores_entries_ = ignores_entries; }
   void record_long_downtime() { had_long_downtime_ = true; }
   // True if a verified replica has had no leader since a downtime above kMaximumShortDowntime. A
   // forced recovery may have replaced a majority of such voters, so they need a joint quorum.
@@ -140,6 +142,7 @@ class Core {
   uint64_t submitted_write_count_ = 0;
   uint64_t completed_write_count_ = 0;
   bool can_lead_ = true;
+  bool ignores_entries_ = false;
   bool had_long_downtime_ = false;
   std::optional<LogPosition> removal_;
 

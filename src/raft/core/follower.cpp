@@ -19,6 +19,11 @@ void Core::follow_leader(Member leader) {
 
 void Core::handle_append_request(Member sender, AppendRequest request) {
   const LogPosition previous = request.previous;
+  if (ignores_entries_ && previous.index > log_.get_last_index()) {
+    log_.advance_commit_index(std::min(request.commit_index, received_index_));
+    must_respond_ = true;
+    return;
+  }
   if (previous.index >= log_.get_base().index && !log_.contains(previous)) {
     if (previous.index <= log_.get_commit_index()) {
       handle_committed_conflict(previous.index);
@@ -31,7 +36,8 @@ void Core::handle_append_request(Member sender, AppendRequest request) {
     return;
   }
   // The cache exceeds its own limit only by entries that are not durable.
-  if (log_.get_cached_byte_count() > kUnsyncedByteLimit) request.entries.clear();
+  if (ignores_entries_ || log_.get_cached_byte_count() > kUnsyncedByteLimit)
+    request.entries.clear();
 
   const LogIndex last_index(previous.index.value + request.entries.size());
   const bool has_entries = !request.entries.empty();

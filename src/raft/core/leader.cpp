@@ -163,8 +163,10 @@ void Leader::send_read_requests() {
   const bool is_resend = std::exchange(must_resend_round_, false);
   if (!is_resend && !can_start_round) return;
   sent_round_ = requested_round_;
+  // A follower that declines to lead may be about to pause.
   const auto is_responsive = [](const Progress& follower) {
-    return follower.is_voter && follower.is_reachable() && follower.has_answered_reads();
+    return follower.is_voter && follower.can_lead && follower.is_reachable() &&
+           follower.has_answered_reads();
   };
   auto needed_count =
       static_cast<ptrdiff_t>(get_quorum_size(log_.get_configuration().voters.size()) - 1);

@@ -33,6 +33,7 @@ LaneHost::LaneHost(HostOptions options, rpc::Endpoint& endpoint, SharedLog& log,
              [this](NodeId node) { suspect_leaders(node); }),
       context_{.self = {options_.node, log.get_disk_id()},
                .restored_disk_limit = options_.restored_disk_limit,
+               .tick_interval = options_.tick_interval,
                .log = log,
                .factory = factory,
                .peers = peers_,
@@ -117,7 +118,9 @@ void LaneHost::suspect_leaders(NodeId node) {
 
 Task<> LaneHost::run_ticks() {
   for (;;) {
+    const TimePoint due_time = get_loop().get_time() + options_.tick_interval;
     co_await sleep_for(options_.tick_interval);
+    options_.on_tick_delay(get_loop().get_time() - due_time);
     ++tick_;
     const DiskMonitor* const monitor = options_.disk_monitor;
     DiskCondition disk_condition = DiskCondition::kHealthy;
@@ -128,6 +131,7 @@ Task<> LaneHost::run_ticks() {
     if (disk_condition == DiskCondition::kStalled) record_coverage("raft.disk_stalled");
     partly_connected_ticks_ = options_.is_partly_connected() ? partly_connected_ticks_ + 1 : 0;
     context_.is_partly_connected = partly_connected_ticks_ >= kCallFailureTicks;
+    context_.is_demoted = options_.is_demoted();
     peers_.begin_tick();
     for (const auto& [shard, replica] : replicas_) {
       replica->advance_tick(disk_condition, has_recent_delay);

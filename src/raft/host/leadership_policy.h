@@ -22,7 +22,7 @@ class LeadershipPolicy {
   void advance_tick(DiskCondition condition, bool has_recent_delay);
   // See Group::abandon_leadership.
   void abandon_leadership() { abandoned_term_ = core_.get_term(); }
-  // See StateMachine::is_divergent.
+  // See StateMachine::is_divergent and HostOptions::is_demoted.
   void set_avoids_leadership(bool avoids_leadership) { avoids_leadership_ = avoids_leadership; }
 
  private:

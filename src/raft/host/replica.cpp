@@ -15,6 +15,9 @@ constexpr size_t kCongestionByteLimit = size_t{16} << 20;
 constexpr TickCount kBlockedApplyTicks = 40;
 // A new leader serves only after it has applied its log, so with a longer backlog it yields.
 constexpr TickCount kApplyBacklogTicks = 20;
+// A node gives up its leaderships after a log backlog of this length. One flush ends a shorter one,
+// which all nodes may have in turn, and each change of leaders restarts the snapshot transfers.
+constexpr TickCount kLogBacklogTicks = 40;
 constexpr Duration kLogReadRetryDelay = 100ms;
 constexpr Duration kBlockedApplyRetryDelay = 2ms;
 constexpr Duration kMinimumHedgeDelay = 2ms;
@@ -22,6 +25,27 @@ constexpr Duration kMaximumHedgeDelay = 50ms;
 // The hedge delay doubles after a late commit and otherwise shrinks by this fraction, so about one
 // observed commit in 20 is late, whatever the latency of the disks and the network.
 constexpr int kHedgeDelayDecayDivisor = 32;
+
+// Returns false for entries that exceed the CatchUpLimiter's rate, and for those after them. The
+// leader finds the gap with its next heartbeat. A follower that is current is never limited.
+bool admit_message(const Message& message, const LogState& state, ReplicaContext& context) {
+  const auto* request = std::get_if<AppendRequest>(&message.body);
+  if (request == nullptr || request->entries.empty()) return true;
+  const bool has_gap = request->previous.index > state.get_last_index();
+  if (!has_gap && request->entries.back().index >= request->commit_index) return true;
+  uint64_t byte_count = 0;
+  for (const Entry& entry : request->entries) byte_count += entry.payload.size();
+  // A quorum may need a voter, which therefore may use the reserve. Entries are stored twice, in
+  // the log and as rows.
+  const bool lacks_space = !state.get_configuration().has_voter(context.self) &&
+                           2 * byte_count > context.log.get_space().get_bytes_until_out_of_space();
+  if (lacks_space || get_loop().get_time() < context.log.get_catch_up_resume_time()) {
+    record_coverage("raft.catch_up_paced");
+    return false;
+  }
+  if (!has_gap) context.log.record_catch_up_bytes(byte_count);
+  return true;
+}
 
 }  // namespace
 
@@ -32,7 +56,8 @@ Replica::Replica(ReplicaContext& context, const RecoveredGroup& stored)
             LogState(stored.base, stored.entries), context.restored_disk_limit),
       state_machine_(context.factory.open_state_machine(*this)),
       snapshot_sender_(context, shard_, core_, *state_machine_),
-      snapshot_receiver_(core_, *state_machine_, applied_index_, [this] { schedule_flush(); }) {}
+      snapshot_receiver_(core_, context.log, *state_machine_, applied_index_,
+                         [this] { schedule_flush(); }) {}
 
 Status Replica::recover_state() {
   applied_index_ = state_machine_->get_durable_index();
@@ -55,6 +80,7 @@ void Replica::report_forced_recovery(Term term) {
 }
 
 void Replica::receive_message(Member sender, Message message) {
+  if (!admit_message(message, core_.get_log(), context_)) return;
   report_forced_recovery(message.term);
   core_.receive_message(sender, std::move(message));
   notify_state_machine();
@@ -75,11 +101,13 @@ void Replica::advance_tick(DiskCondition disk_condition, bool has_recent_delay) 
   const bool is_blocked = applied_index_ < get_applicable_index() && !state_machine_->can_apply();
   blocked_apply_ticks_ = is_blocked ? blocked_apply_ticks_ + 1 : 0;
   update_apply_backlog();
+  observe_log_backlog();
   leadership_policy_.set_partly_connected(
       context_.is_partly_connected ||
       context_.peers.is_unreachable_for_calls(core_.get_log().get_configuration().voters));
   leadership_policy_.set_apply_backlog(has_apply_backlog_ && !is_leader());
-  leadership_policy_.set_avoids_leadership(state_machine_->is_divergent());
+  leadership_policy_.set_avoids_leadership(context_.is_demoted || state_machine_->is_divergent() ||
+                                           log_backlog_ticks_ >= kLogBacklogTicks);
   leadership_policy_.advance_tick(
       blocked_apply_ticks_ < kBlockedApplyTicks ? disk_condition : DiskCondition::kStalled,
       has_recent_delay);
@@ -125,16 +153,50 @@ void Replica::watch_followers(Leader& leader) {
   leader.reconcile_members(std::move(current_disks));
 }
 
+void Replica::observe_log_backlog() {
+  const bool had_log_backlog = log_backlog_ticks_ > 0;
+  const bool has_log_backlog = context_.log.has_backlog();
+  log_backlog_ticks_ = has_log_backlog ? log_backlog_ticks_ + 1 : 0;
+  core_.set_ignores_entries(has_log_backlog);
+  // The proposer checks is_congested again after on_commit.
+  if (had_log_backlog && !has_log_backlog && is_leader())
+    state_machine_->on_commit(core_.get_log().get_commit_index());
+}
+
+void Replica::report_log_backlog(LogIndex overdue_index) {
+  // Only a quorum can commit the other entries, and it may need this node.
+  if (!is_bug_planted("raft.backlog_counts_uncommitted"))
+    overdue_index = std::min(overdue_index, core_.get_log().get_commit_index());
+  // On a full disk, the flush may need space that only further writes release: that of
+  // deleted files, or the segments behind a group that is copied.
+  context_.log.set_backlog(shard_, !context_.log.is_low_on_space() &&
+                                       state_machine_->get_durable_index() < overdue_index);
+}
+
 void Replica::compact_log() {
-  LogIndex target = context_.log.get_compaction_target(shard_);
+  const LogIndex overdue_index = context_.log.get_overdue_index(shard_);
+  report_log_backlog(overdue_index);
+  const Leader* leader = core_.get_leader();
+  if (leader != nullptr) {
+    for (const Progress& follower : leader->get_followers()) {
+      if (follower.match_index >= applied_index_ ||
+          (follower.needs_snapshot && !follower.is_reachable()))
+        continue;
+      context_.log.report_follower(
+          shard_, follower.match_index,
+          context_.tick_interval * static_cast<int64_t>(follower.silent_ticks));
+    }
+  }
+  LogIndex target = std::max(context_.log.get_compaction_target(shard_), overdue_index);
   if (should_force_path("raft.compact_early")) target = applied_index_;
   if (target <= core_.get_log().get_base().index || snapshot_receiver_.is_committing()) return;
   const LogIndex durable_index = state_machine_->get_durable_index();
   if (durable_index < std::min(target, applied_index_)) state_machine_->request_flush();
   target = std::min(target, durable_index);
-  const Leader* leader = core_.get_leader();
   if (leader != nullptr && !context_.log.is_low_on_space()) {
-    target = std::min(target, leader->get_compaction_limit());
+    const LogIndex limit =
+        std::min(leader->get_compaction_limit(), snapshot_sender_.get_compaction_limit());
+    target = std::min(target, std::max(limit, overdue_index));
   }
   core_.compact_log(target);
   schedule_flush();
@@ -315,7 +377,9 @@ LogIndex Replica::propose_entry(Bytes payload) {
   return core_.get_leader()->propose_entry(EntryType::kData, std::move(payload));
 }
 
-bool Replica::is_congested() const { return unapplied_byte_count_ > kCongestionByteLimit; }
+bool Replica::is_congested() const {
+  return log_backlog_ticks_ > 0 || unapplied_byte_count_ > kCongestionByteLimit;
+}
 
 Task<Status> Replica::confirm_leadership() {
   if (!is_leader()) co_return make_error(make_not_leader_error());

@@ -66,6 +66,8 @@ class Replica final : public Group {
   Task<> apply_stored_entries(LogIndex first, LogIndex last);
   Task<> send_stored_entries(FetchRequest request, Term term);
   Task<> hedge_late_commit();
+  void observe_log_backlog();
+  void report_log_backlog(LogIndex overdue_index);
   void watch_followers(Leader& leader);
   [[nodiscard]] Error make_not_leader_error() const;
 
@@ -84,6 +86,8 @@ class Replica final : public Group {
   LogIndex timed_apply_index_;
   TickCount timed_apply_ticks_ = 0;
   bool has_apply_backlog_ = false;
+  // The number of consecutive ticks, up to the last, at which SharedLog::has_backlog was true.
+  TickCount log_backlog_ticks_ = 0;
 
   // Set while the state machine believes that it leads.
   std::optional<Term> leadership_term_;

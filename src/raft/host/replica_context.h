@@ -19,6 +19,7 @@ struct SnapshotTransfer {
 struct ReplicaContext {
   Member self;
   size_t restored_disk_limit = 0;
+  Duration tick_interval{};
   SharedLog& log;
   StateMachineFactory& factory;
   PeerTable& peers;
@@ -26,6 +27,8 @@ struct ReplicaContext {
   std::function<void(ShardId)> schedule_flush;
   // HostOptions::is_partly_connected has been true for kCallFailureTicks.
   bool is_partly_connected = false;
+  // See HostOptions::is_demoted.
+  bool is_demoted = false;
   std::map<ShardId, SnapshotTransfer> snapshot_transfers;
   ReadRoundTimes read_round_times;
 };

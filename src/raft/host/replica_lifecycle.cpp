@@ -164,6 +164,7 @@ void LaneHost::remove_replica(Replica& replica, LogPosition position) {
   replica.report_forced_recovery(position.term);
   replica.end_leadership();
   replicas_.extract(shard);
+  context_.log.set_backlog(shard, false);
   store_tombstone(shard, position, hard_state);
 }
 

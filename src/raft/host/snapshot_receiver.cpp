@@ -1,11 +1,14 @@
 #include "raft/host/snapshot_receiver.h"
 
+#include "raft/log/catch_up_limiter.h"
 #include "runtime/test_hooks.h"
 
 namespace reelfs::raft {
 namespace {
 
 constexpr TickCount kAbandonedTransferTicks = 600;
+// Snapshots leave this much of the CatchUpLimiter's rate to entries, which a quorum may need.
+constexpr Duration kEntryPriority = CatchUpLimiter::kBurst / 2;
 
 }  // namespace
 
@@ -50,8 +53,12 @@ Task<Status> SnapshotReceiver::store_chunk(SnapshotChunk chunk) {
     writer_.reset();
     CO_ASSIGN_OR_RETURN(writer_, co_await state_machine_.begin_snapshot());
   }
-  if (chunk.content) co_return co_await writer_->write_chunk(std::move(*chunk.content));
-  co_return co_await commit_snapshot(std::move(chunk.metadata));
+  if (!chunk.content) co_return co_await commit_snapshot(std::move(chunk.metadata));
+  const auto get_start_time = [&] { return log_.get_catch_up_resume_time() + kEntryPriority; };
+  while (get_loop().get_time() < get_start_time())
+    co_await sleep_for(get_start_time() - get_loop().get_time());
+  log_.record_catch_up_bytes(chunk.content->size());
+  co_return co_await writer_->write_chunk(std::move(*chunk.content));
 }
 
 Task<Status> SnapshotReceiver::commit_snapshot(SnapshotMetadata metadata) {

@@ -6,6 +6,7 @@
 
 #include "raft/core/core.h"
 #include "raft/host/wire.h"
+#include "raft/log/shared_log.h"
 #include "raft/state_machine.h"
 #include "runtime/future.h"
 #include "runtime/task_scope.h"
@@ -17,9 +18,10 @@ class SnapshotReceiver {
  public:
   // `applied_index` is the replica's; an installation advances it. `on_commit_end` is called when
   // is_committing() has become false.
-  SnapshotReceiver(Core& core, StateMachine& state_machine, LogIndex& applied_index,
+  SnapshotReceiver(Core& core, SharedLog& log, StateMachine& state_machine, LogIndex& applied_index,
                    std::function<void()> on_commit_end)
       : core_(core),
+        log_(log),
         state_machine_(state_machine),
         applied_index_(applied_index),
         on_commit_end_(std::move(on_commit_end)) {}
@@ -43,6 +45,7 @@ class SnapshotReceiver {
   Task<Status> commit_snapshot(SnapshotMetadata metadata);
 
   Core& core_;
+  SharedLog& log_;
   StateMachine& state_machine_;
   LogIndex& applied_index_;
   std::function<void()> on_commit_end_;

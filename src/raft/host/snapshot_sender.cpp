@@ -78,13 +78,17 @@ Task<> SnapshotSender::run_transfer() {
 
 Task<Result<LogIndex>> SnapshotSender::send_snapshot() {
   context_.snapshot_transfers[shard_] = {follower_.node};
-  const absl::Cleanup release_transfer = [this] { context_.snapshot_transfers.erase(shard_); };
+  const absl::Cleanup release_transfer = [this] {
+    context_.snapshot_transfers.erase(shard_);
+    snapshot_index_.reset();
+  };
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<SnapshotReader> reader,
                       co_await state_machine_.open_snapshot());
   const LogIndex index = reader->get_index();
   if (index < core_.get_log().get_base().index) {
     co_return make_error(ErrorCode::kConflict, "the log was compacted beyond index={}", index);
   }
+  snapshot_index_ = index;
   SnapshotChunk chunk{.shard = shard_,
                       .recipient_disk = follower_.disk,
                       .term = term_,
@@ -102,9 +106,9 @@ Task<Result<LogIndex>> SnapshotSender::send_snapshot() {
 Task<Status> SnapshotSender::send_chunk(const SnapshotChunk& chunk) {
   for (int attempt = 1;; ++attempt) {
     rpc::Channel* channel = context_.peers.find_bulk_channel(follower_.node);
-    if (channel == nullptr || context_.peers.get_current_disk(follower_.node) != follower_.disk) {
-      co_return make_error(ErrorCode::kUnavailable, "the follower is unreachable");
-    }
+    // An overloaded recipient is often silent. One with another disk refuses the chunk.
+    if (channel == nullptr)
+      co_return make_error(ErrorCode::kUnavailable, "the follower's address is unknown");
     Result<rpc::Empty> result = co_await channel->call(chunk, kSnapshotChunkTimeout);
     context_.snapshot_transfers.at(shard_).is_stalled = !result;
     if (result) co_return Status();

@@ -16,6 +16,10 @@ class SnapshotSender {
 
   // Starts a transfer if one is due, and cancels one that has become pointless.
   void advance_tick();
+  // The recipient needs the entries after the running transfer's snapshot, even while it is silent.
+  [[nodiscard]] LogIndex get_compaction_limit() const {
+    return snapshot_index_.value_or(core_.get_log().get_last_index());
+  }
 
  private:
   [[nodiscard]] bool is_snapshot_needed(Member follower, Term term) const;
@@ -32,6 +36,8 @@ class SnapshotSender {
   // The recipient and term of the running or the last transfer.
   Member follower_;
   Term term_;
+  // Of the running transfer.
+  std::optional<LogIndex> snapshot_index_;
   TaskScope scope_;
 };
 

@@ -67,6 +67,19 @@ std::vector<GroupCheckpoint> EntryDirectory::get_checkpoints() const {
   return checkpoints;
 }
 
+std::vector<GroupCheckpoint> EntryDirectory::list_groups_before(SegmentNumber segment) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<GroupCheckpoint> checkpoints;
+  for (const auto& [shard, group] : groups_) {
+    if (group.locations.find_last_index_before(segment) != LogIndex())
+      checkpoints.push_back(group.state);
+  }
+  std::ranges::sort(checkpoints, {}, [this](const GroupCheckpoint& checkpoint) {
+    return std::pair(groups_.at(checkpoint.shard).locations.get_first_segment(), checkpoint.shard);
+  });
+  return checkpoints;
+}
+
 std::optional<GroupCheckpoint> EntryDirectory::find_checkpoint(ShardId shard) const {
   const std::scoped_lock lock(mutex_);
   const auto group = groups_.find(shard);

@@ -21,6 +21,8 @@ class EntryDirectory {
   [[nodiscard]] Status check_completeness() const;
 
   [[nodiscard]] std::vector<GroupCheckpoint> get_checkpoints() const;
+  // Returns the groups with an entry in a segment before `segment`, ordered by their first segment.
+  [[nodiscard]] std::vector<GroupCheckpoint> list_groups_before(SegmentNumber segment) const;
   [[nodiscard]] std::optional<GroupCheckpoint> find_checkpoint(ShardId shard) const;
   // Follows the rules of SharedLog::read_entries. The result is empty if `first` does not exist.
   [[nodiscard]] std::vector<EntryLocation> locate_entries(ShardId shard, LogIndex first,

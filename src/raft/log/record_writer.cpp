@@ -13,9 +13,8 @@ constexpr uint64_t kLogPageSize = 4096;
 constexpr std::array<char, kLogPageSize> kZeroPage{};
 // Groups get this many segments beyond the budget in which to compact.
 constexpr size_t kCompactionSlackSegments = 2;
-// The limits on the payloads that one record copies: normally, and at twice the budget.
+// The limit on the payloads that one record copies, until the log has twice its budget.
 constexpr size_t kSmallCopyBytes = size_t{1} << 20;
-constexpr size_t kLargeCopyBytes = size_t{128} << 20;
 
 }  // namespace
 
@@ -23,6 +22,8 @@ Status RecordWriter::append_record(const std::vector<LogWrite>& writes,
                                    size_t retained_segment_count) {
   if (!unfinished_record_) {
     ASSIGN_OR_RETURN(unfinished_record_, place_record(writes, retained_segment_count));
+    copy_credit_bytes_ =
+        std::min(copy_credit_bytes_ + estimate_encoded_size(writes), copy_limit_bytes_);
   }
   RETURN_IF_ERROR(write_record(*unfinished_record_));
   const auto [record, segment, offset] = *std::exchange(unfinished_record_, std::nullopt);
@@ -40,31 +41,36 @@ Result<RecordWriter::PlacedRecord> RecordWriter::place_record(const std::vector<
   }
   // The first record of a segment may exceed the segment size.
   RecordBody body{directory_.get_checkpoints()};
-  ASSIGN_OR_RETURN(body.writes, copy_stalled_groups(body.checkpoints, retained_segment_count));
+  ASSIGN_OR_RETURN(body.writes, copy_stalled_groups(retained_segment_count));
   body.writes.insert(body.writes.end(), writes.begin(), writes.end());
-  ASSIGN_OR_RETURN(const SegmentNumber segment, segments_.activate_segment());
-  return PlacedRecord{encode_record(record_tag_, tail_.last_id, body), segment, 0};
+  LogRecord record = encode_record(record_tag_, tail_.last_id, body);
+  ASSIGN_OR_RETURN(const SegmentNumber segment, segments_.activate_segment(record.content.size()));
+  return PlacedRecord{std::move(record), segment, 0};
+}
+
+size_t RecordWriter::get_large_copy_age(size_t retained_segment_count) {
+  return 2 * (retained_segment_count + kCompactionSlackSegments);
 }
 
 // A group without a quorum cannot compact its uncommitted entries. Writing them again keeps it from
 // pinning the oldest segment, and with it all later ones.
-Result<std::vector<LogWrite>> RecordWriter::copy_stalled_groups(
-    const std::vector<GroupCheckpoint>& groups, size_t retained_segment_count) {
-  const size_t tolerated_count = retained_segment_count + kCompactionSlackSegments;
-  const SegmentNumber first_tolerated = segments_.get_first_of_newest(tolerated_count);
+Result<std::vector<LogWrite>> RecordWriter::copy_stalled_groups(size_t retained_segment_count) {
   const bool is_far_over_budget =
-      directory_.get_oldest_needed_segment() < segments_.get_first_of_newest(2 * tolerated_count);
-  size_t remaining_bytes =
-      is_far_over_budget ? kLargeCopyBytes : std::min<size_t>(kSmallCopyBytes, segment_bytes_ / 4);
+      directory_.get_oldest_needed_segment() <
+      segments_.get_first_of_newest(get_large_copy_age(retained_segment_count));
+  size_t remaining_bytes = std::max<size_t>(std::min<size_t>(kSmallCopyBytes, segment_bytes_ / 4),
+                                            is_far_over_budget ? copy_credit_bytes_ : 0);
   std::vector<LogWrite> copies;
-  for (const GroupCheckpoint& group : groups) {
-    if (directory_.find_last_index_before(group.shard, first_tolerated) == LogIndex()) continue;
+  for (const GroupCheckpoint& group : directory_.list_groups_before(
+           segments_.get_first_of_newest(retained_segment_count + kCompactionSlackSegments))) {
     const std::vector<EntryLocation> locations = directory_.locate_entries(
         group.shard, group.base.position.index.get_next(), group.last_index, remaining_bytes);
     size_t byte_count = 0;
     for (const EntryLocation& location : locations) byte_count += location.payload_size;
-    if (byte_count >= remaining_bytes) continue;
+    // Segments are released in order, so the copy of a later group would release none.
+    if (byte_count >= remaining_bytes) break;
     remaining_bytes -= byte_count;
+    if (is_far_over_budget) copy_credit_bytes_ -= std::min(copy_credit_bytes_, byte_count);
     LogWrite& copy = copies.emplace_back(LogWrite{group.shard});
     ASSIGN_OR_RETURN(copy.entries, segments_.read_entries(locations));
     record_coverage("raft.log.stalled_group_copied");

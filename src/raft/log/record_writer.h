@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "raft/log/log_options.h"
 #include "raft/log/log_recovery.h"
 
 namespace reelfs::raft {
@@ -11,10 +12,11 @@ namespace reelfs::raft {
 // Appends records to the live segments. Calls block, and are made by one thread at a time.
 class RecordWriter {
  public:
-  RecordWriter(uint64_t record_tag, uint64_t segment_bytes, SegmentSet& segments,
+  RecordWriter(uint64_t record_tag, const LogOptions& options, SegmentSet& segments,
                EntryDirectory& directory, LogTail tail)
       : record_tag_(record_tag),
-        segment_bytes_(segment_bytes),
+        segment_bytes_(options.segment_bytes),
+        copy_limit_bytes_(options.copy_limit_bytes),
         segments_(segments),
         directory_(directory),
         tail_(tail) {}
@@ -25,6 +27,8 @@ class RecordWriter {
   Status append_record(const std::vector<LogWrite>& writes, size_t retained_segment_count);
 
   [[nodiscard]] const LogTail& get_tail() const { return tail_; }
+  // Returns the number of segments after which a group of up to copy_limit_bytes is copied.
+  [[nodiscard]] static size_t get_large_copy_age(size_t retained_segment_count);
 
  private:
   struct PlacedRecord {
@@ -35,12 +39,15 @@ class RecordWriter {
 
   Result<PlacedRecord> place_record(const std::vector<LogWrite>& writes,
                                     size_t retained_segment_count);
-  Result<std::vector<LogWrite>> copy_stalled_groups(const std::vector<GroupCheckpoint>& groups,
-                                                    size_t retained_segment_count);
+  Result<std::vector<LogWrite>> copy_stalled_groups(size_t retained_segment_count);
   Status write_record(const PlacedRecord& placed);
 
   uint64_t record_tag_;
   uint64_t segment_bytes_;
+  size_t copy_limit_bytes_;
+  // Grows with the submitted bytes. A large copy fills a segment, so without this limit the copies
+  // of several groups would make each other due.
+  size_t copy_credit_bytes_ = 0;
   SegmentSet& segments_;
   EntryDirectory& directory_;
   LogTail tail_;

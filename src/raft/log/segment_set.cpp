@@ -78,8 +78,10 @@ Result<std::vector<Segment>> SegmentSet::open_existing_segments() {
   return segments;
 }
 
-SegmentNumber SegmentSet::add_live_segment(Segment segment) {
+SegmentNumber SegmentSet::add_live_segment(Segment segment, uint64_t first_record_bytes) {
   const std::scoped_lock lock(mutex_);
+  segment.log_offset = next_log_offset_;
+  next_log_offset_ += std::max(segment_bytes_, first_record_bytes);
   live_segments_.push_back(std::move(segment));
   return first_live_number_ + live_segments_.size() - 1;
 }
@@ -98,7 +100,7 @@ Status SegmentSet::add_free_segment(Segment segment) {
   return {};
 }
 
-Result<SegmentNumber> SegmentSet::activate_segment() {
+Result<SegmentNumber> SegmentSet::activate_segment(uint64_t first_record_bytes) {
   Segment segment;
   if (const std::scoped_lock lock(mutex_); !free_segments_.empty()) {
     segment = std::move(free_segments_.front());
@@ -108,7 +110,7 @@ Result<SegmentNumber> SegmentSet::activate_segment() {
     record_coverage("raft.log.unprepared_segment");
     ASSIGN_OR_RETURN(segment, create_segment());
   }
-  return add_live_segment(std::move(segment));
+  return add_live_segment(std::move(segment), first_record_bytes);
 }
 
 Status SegmentSet::release_segments(SegmentNumber end) {
@@ -146,6 +148,20 @@ std::shared_ptr<File> SegmentSet::find_file(SegmentNumber segment) const {
 SegmentNumber SegmentSet::get_first_of_newest(size_t count) const {
   const std::scoped_lock lock(mutex_);
   return first_live_number_ + live_segments_.size() - std::min(count, live_segments_.size());
+}
+
+SegmentNumber SegmentSet::find_first_within_bytes(uint64_t byte_count) const {
+  const std::scoped_lock lock(mutex_);
+  if (live_segments_.empty()) return first_live_number_;
+  const auto first = std::ranges::lower_bound(
+      live_segments_.begin(), live_segments_.end() - 1,
+      next_log_offset_ - std::min(next_log_offset_, byte_count), {}, &Segment::log_offset);
+  return first_live_number_ + (first - live_segments_.begin());
+}
+
+size_t SegmentSet::get_live_count() const {
+  const std::scoped_lock lock(mutex_);
+  return live_segments_.size();
 }
 
 size_t SegmentSet::get_free_count() const {

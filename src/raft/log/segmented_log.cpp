@@ -1,5 +1,7 @@
 #include "raft/log/segmented_log.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <bit>
 #include <iterator>
@@ -21,8 +23,11 @@ constexpr uint64_t kBatchSegmentDivisor = 4;
 constexpr size_t kPreparedSegmentCount = 2;
 constexpr size_t kRetainedSegmentCountWhenLow = 1;
 constexpr uint64_t kRetentionSurplusDivisor = 4;
+constexpr uint64_t kOverdueMarginDiskDivisor = 8;
 constexpr size_t kLogReaderThreadCount = 2;
 constexpr Duration kLogMaintenanceInterval = 250ms;
+// Outlasts the election of another leader on this node.
+constexpr int kExtensionIntervalCount = 20;
 constexpr Duration kLogWriteRetryDelay = 20ms;
 
 // True for a lack of space, descriptors or memory. A failed sync is always kIoError.
@@ -57,6 +62,8 @@ Result<std::unique_ptr<SegmentedLog>> SegmentedLog::open_log(Process& process,
   scaled_options.segment_bytes = std::min(
       options.segment_bytes,
       std::max(std::bit_floor(usage.total_bytes / kSegmentDiskDivisor), kSmallSegmentBytes));
+  scaled_options.overdue_margin_bytes =
+      std::min(options.overdue_margin_bytes, usage.total_bytes / kOverdueMarginDiskDivisor);
   std::unique_ptr<SegmentedLog> log(new SegmentedLog(process, scaled_options, identity));
   RETURN_IF_ERROR(log->recover_content());
   return log;
@@ -64,7 +71,7 @@ Result<std::unique_ptr<SegmentedLog>> SegmentedLog::open_log(Process& process,
 
 Status SegmentedLog::recover_content() {
   ASSIGN_OR_RETURN(const LogTail tail, recover_log(identity_.record_tag, segments_, directory_));
-  record_writer_.emplace(identity_.record_tag, options_.segment_bytes, segments_, directory_, tail);
+  record_writer_.emplace(identity_.record_tag, options_, segments_, directory_, tail);
   RETURN_IF_ERROR(maintain_segments());
   RETURN_IF_ERROR(marker_.open_marker(process_.get_volatile_disk(), identity_.disk));
 
@@ -118,9 +125,57 @@ Task<Result<std::vector<Entry>>> SegmentedLog::read_entries(ShardId shard, LogIn
   });
 }
 
+// Retained entries need their space again when their rows are flushed, and a segment with one large
+// record exceeds the segment size, so the limit from the available space applies to bytes too.
 LogIndex SegmentedLog::get_compaction_target(ShardId shard) const {
+  const uint64_t retained_bytes = reserve_.get_surplus_bytes() / kRetentionSurplusDivisor;
   return directory_.find_last_index_before(
-      shard, segments_.get_first_of_newest(get_retained_segment_count()));
+      shard, std::max(segments_.get_first_of_newest(get_retained_segment_count()),
+                      segments_.find_first_within_bytes(retained_bytes)));
+}
+
+LogIndex SegmentedLog::get_overdue_index(ShardId shard) const {
+  const uint64_t age_bytes =
+      RecordWriter::get_large_copy_age(get_retained_segment_count()) * options_.segment_bytes +
+      options_.overdue_margin_bytes;
+  return directory_.find_last_index_before(shard, segments_.find_first_within_bytes(age_bytes));
+}
+
+void SegmentedLog::set_backlog(ShardId shard, bool has_backlog) {
+  const std::scoped_lock lock(backlog_mutex_);
+  if (has_backlog) {
+    shards_with_backlog_.insert(shard);
+  } else {
+    shards_with_backlog_.erase(shard);
+  }
+  if (has_backlog_.exchange(!shards_with_backlog_.empty()) || !has_backlog) return;
+  record_coverage("raft.log_backlog");
+  spdlog::warn("the log accepts no entries until the store has flushed those of shard_id={}",
+               shard.value);
+}
+
+void SegmentedLog::report_follower(ShardId shard, LogIndex match_index, Duration silence_duration) {
+  const size_t normal_count = options_.retained_segment_count;
+  if (options_.extended_segment_count <= normal_count ||
+      silence_duration >= options_.follower_absence_timeout ||
+      match_index >=
+          directory_.find_last_index_before(shard, segments_.get_first_of_newest(normal_count))) {
+    return;
+  }
+  record_coverage("raft.log.retention_extended");
+  extension_interval_count_ = kExtensionIntervalCount;
+  segment_budget_ = options_.extended_segment_count;
+}
+
+// One segment at a time: after a large decrease, RecordWriter would copy the entries of groups that
+// have had no time to compact, and deleting many files at once would delay its syncs.
+void SegmentedLog::reduce_segment_budget() {
+  if (extension_interval_count_ > 0) {
+    --extension_interval_count_;
+  } else if (const size_t budget = segment_budget_; budget > options_.retained_segment_count) {
+    segment_budget_ =
+        std::clamp(segments_.get_live_count(), options_.retained_segment_count, budget - 1);
+  }
 }
 
 Status SegmentedLog::append_and_mark(const std::vector<LogWrite>& writes) {
@@ -188,12 +243,14 @@ bool SegmentedLog::collect_batch() {
 
 // A resource shortage only postpones the work to the next call.
 Status SegmentedLog::maintain_segments() {
-  Status status = segments_.release_segments(directory_.get_oldest_needed_segment());
-  if (status) status = reserve_.update_reserve();
-  while (status && !is_low_on_space() && segments_.get_free_count() < kPreparedSegmentCount) {
+  Status status;
+  // On a slow disk, the loop lasts for as long as the log grows.
+  do {
+    status = segments_.release_segments(directory_.get_oldest_needed_segment());
+    if (status) status = reserve_.update_reserve();
+    if (!status || is_low_on_space() || segments_.get_free_count() >= kPreparedSegmentCount) break;
     status = segments_.prepare_free_segment();
-    if (status) status = segments_.release_segments(directory_.get_oldest_needed_segment());
-  }
+  } while (status);
   return is_resource_shortage(status) ? Status() : status;
 }
 
@@ -202,6 +259,7 @@ void SegmentedLog::run_maintenance() {
 }
 
 void SegmentedLog::run_periodic_maintenance() {
+  reduce_segment_budget();
   run_maintenance();
   maintenance_loop_->start_timer(kLogMaintenanceInterval, [this] { run_periodic_maintenance(); });
 }
@@ -228,7 +286,7 @@ size_t SegmentedLog::get_retained_segment_count() const {
   if (is_low_on_space()) return kRetainedSegmentCountWhenLow;
   return std::clamp<size_t>(
       reserve_.get_surplus_bytes() / kRetentionSurplusDivisor / options_.segment_bytes,
-      kRetainedSegmentCountWhenLow, options_.retained_segment_count);
+      kRetainedSegmentCountWhenLow, segment_budget_);
 }
 
 void SegmentedLog::exit_after_failure(const Error& cause) {

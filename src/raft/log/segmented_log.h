@@ -5,8 +5,10 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <vector>
 
+#include "raft/log/catch_up_limiter.h"
 #include "raft/log/log_identity.h"
 #include "raft/log/log_options.h"
 #include "raft/log/record_writer.h"
@@ -31,8 +33,10 @@ class SegmentedLog final : public SharedLog {
 
   // For another writer on the disk that got kNoSpace and will retry. Blocks.
   void release_reserved_space() { reserve_.release_space(); }
+  // Measures the disk's space ahead of the periodic maintenance. Blocks.
+  Status measure_space() { return reserve_.update_reserve(); }
   [[nodiscard]] bool is_out_of_space() const { return reserve_.is_out_of_space(); }
-  [[nodiscard]] SpaceMeasurement get_space() const { return reserve_.get_measurement(); }
+  [[nodiscard]] SpaceMeasurement get_space() const override { return reserve_.get_measurement(); }
 
   // The number of entries written since the log was opened.
   [[nodiscard]] uint64_t get_entry_count() const { return entry_count_; }
@@ -46,7 +50,17 @@ class SegmentedLog final : public SharedLog {
   Task<Result<std::vector<Entry>>> read_entries(ShardId shard, LogIndex first, LogIndex last,
                                                 size_t byte_limit) override;
   [[nodiscard]] LogIndex get_compaction_target(ShardId shard) const override;
+  [[nodiscard]] LogIndex get_overdue_index(ShardId shard) const override;
+  void set_backlog(ShardId shard, bool has_backlog) override;
+  [[nodiscard]] bool has_backlog() const override { return has_backlog_; }
+  void report_follower(ShardId shard, LogIndex match_index, Duration silence_duration) override;
   [[nodiscard]] bool is_low_on_space() const override { return reserve_.is_low_on_space(); }
+  [[nodiscard]] TimePoint get_catch_up_resume_time() const override {
+    return catch_up_limiter_.get_resume_time();
+  }
+  void record_catch_up_bytes(uint64_t byte_count) override {
+    catch_up_limiter_.record_bytes(byte_count, get_space().usable_bytes, get_loop().get_time());
+  }
 
  private:
   struct Completion {
@@ -68,6 +82,7 @@ class SegmentedLog final : public SharedLog {
   Status maintain_segments();
   void run_maintenance();
   void run_periodic_maintenance();
+  void reduce_segment_budget();
   Result<std::vector<Entry>> read_entries_blocking(ShardId shard, LogIndex first, LogIndex last,
                                                    size_t byte_limit);
   [[nodiscard]] size_t get_retained_segment_count() const;
@@ -81,10 +96,19 @@ class SegmentedLog final : public SharedLog {
   // Has no other work, so its callbacks may block.
   EventLoop* maintenance_loop_ = nullptr;
   SpaceReserve reserve_;
+  CatchUpLimiter catch_up_limiter_;
   SegmentSet segments_;
   EntryDirectory directory_;
   std::vector<ShardId> recovered_shards_;
   std::atomic<uint64_t> entry_count_ = 0;
+  // From LogOptions::retained_segment_count to extended_segment_count.
+  std::atomic<size_t> segment_budget_ = options_.retained_segment_count;
+  // The number of maintenance intervals until segment_budget_ starts to decrease.
+  std::atomic<int> extension_interval_count_ = 0;
+
+  std::mutex backlog_mutex_;
+  std::set<ShardId> shards_with_backlog_;
+  std::atomic<bool> has_backlog_ = false;
 
   // Used by the writer's thread.
   std::optional<RecordWriter> record_writer_;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "raft/log/space_reserve.h"
 #include "raft/types.h"
 #include "runtime/event_loop.h"
 #include "runtime/task.h"
@@ -64,8 +65,23 @@ class SharedLog {
   // segments that exceed its size budget, or LogIndex() if none. Raft polls it several times per
   // second and compacts no further, so lagging followers can use all retained entries.
   [[nodiscard]] virtual LogIndex get_compaction_target(ShardId shard) const = 0;
+  // Returns the last entry of `shard` that the log has neither dropped nor copied in time, or
+  // LogIndex(). The log grows without a bound until the group drops it.
+  [[nodiscard]] virtual LogIndex get_overdue_index(ShardId shard) const = 0;
+  // A group has a backlog while its state machine has not made an overdue, committed entry durable.
+  // No group adds entries meanwhile. This cannot deadlock: a flush needs no other node, and there
+  // is no backlog while is_low_on_space.
+  virtual void set_backlog(ShardId shard, bool has_backlog) = 0;
+  [[nodiscard]] virtual bool has_backlog() const = 0;
+  // Reports a follower that lacks the entries of `shard` after `match_index`, and has not answered
+  // for `silence_duration`. The size budget is larger while such reports concern old entries.
+  virtual void report_follower(ShardId shard, LogIndex match_index, Duration silence_duration) = 0;
   // True while the disk is so full that operations which add data must be refused.
   [[nodiscard]] virtual bool is_low_on_space() const = 0;
+  [[nodiscard]] virtual SpaceMeasurement get_space() const = 0;
+  // See CatchUpLimiter.
+  [[nodiscard]] virtual TimePoint get_catch_up_resume_time() const = 0;
+  virtual void record_catch_up_bytes(uint64_t byte_count) = 0;
 };
 
 }  // namespace reelfs::raft

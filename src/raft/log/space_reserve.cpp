@@ -12,7 +12,6 @@ constexpr uint64_t kReserveDiskDivisor = 8;
 constexpr uint64_t kLowSpaceDiskDivisor = 8;
 // Low space ends this fraction above the threshold, so that a compaction does not toggle it.
 constexpr uint64_t kRecoveryMarginDivisor = 8;
-constexpr uint64_t kOutOfSpaceDivisor = 4;
 constexpr uint64_t kReservePartCount = 4;
 constexpr uint64_t kStartupBytes = uint64_t{1} << 20;
 
@@ -44,7 +43,8 @@ Status SpaceReserve::update_reserve() {
       (is_low_ && was_measured ? threshold / kRecoveryMarginDivisor : 0);
   surplus_bytes_ = usage.available_bytes - std::min(usage.available_bytes, required_bytes);
   set_low_on_space(usage.available_bytes < required_bytes);
-  is_out_of_space_ = usage.available_bytes < threshold / kOutOfSpaceDivisor + missing_bytes;
+  is_out_of_space_ =
+      usage.available_bytes < get_measurement().get_out_of_space_bytes() + missing_bytes;
   if (is_low_ || missing_bytes == 0) return {};
   RETURN_IF_ERROR(file_->allocate_space(full_size_));
   size_ = full_size_;

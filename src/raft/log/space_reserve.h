@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <mutex>
@@ -16,6 +17,12 @@ struct SpaceMeasurement {
   uint64_t reserve_bytes = 0;
   // LogOptions::low_space_bytes, or the part of a small disk.
   uint64_t low_space_bytes = 0;
+
+  // See SpaceReserve::is_out_of_space.
+  [[nodiscard]] uint64_t get_out_of_space_bytes() const { return low_space_bytes / 4; }
+  [[nodiscard]] uint64_t get_bytes_until_out_of_space() const {
+    return usable_bytes - std::min(usable_bytes, reserve_bytes + get_out_of_space_bytes());
+  }
 };
 
 // Watches the disk's available space, and holds some in a file for when the disk is full.

@@ -8,6 +8,8 @@
 #include <exception>
 #include <system_error>
 
+#include "runtime/real/thread_pair_boost.h"
+
 namespace reelfs {
 namespace {
 
@@ -36,6 +38,7 @@ bool is_thread_failure(const std::exception_ptr& exception) {
 
 std::thread try_start_named_thread(const std::string& name, Callback body) {
   constexpr size_t kMaximumNameLength = 15;
+  end_thread_pair_boost();
   try {
     return std::thread(
         [name = name.substr(0, kMaximumNameLength), body = std::move(body)]() mutable {

@@ -80,6 +80,7 @@ void RealEventLoop::run_iteration() {
   for (int round = 0; round < kMaximumReadyRounds && !deferred_callbacks_.empty(); ++round) {
     run_callbacks(deferred_callbacks_);
   }
+  busy_time_ += get_time() - poll_time;
 }
 
 void RealEventLoop::collect_events() {

@@ -25,6 +25,7 @@ class RealEventLoop final : public EventLoop {
 
   [[nodiscard]] TimePoint get_time() const override;
   [[nodiscard]] WallTime get_wall_time() const override;
+  [[nodiscard]] Duration get_busy_time() const override { return busy_time_; }
   uint64_t generate_random() override { return random_generator_(); }
   void post(Callback callback) override { ready_callbacks_.push_back(std::move(callback)); }
   void post_from_any_thread(Callback callback) override;
@@ -55,6 +56,7 @@ class RealEventLoop final : public EventLoop {
   std::vector<Callback> deferred_callbacks_;
   std::vector<Callback> running_callbacks_;
   BusyPollPolicy busy_poll_policy_;
+  Duration busy_time_{};
   bool is_stopping_ = false;
 
   std::mutex remote_mutex_;

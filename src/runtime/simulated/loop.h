@@ -17,6 +17,7 @@ class SimulatedLoop final : public EventLoop {
 
   [[nodiscard]] TimePoint get_time() const override { return clock_.get_time(); }
   [[nodiscard]] WallTime get_wall_time() const override { return clock_.get_wall_time(); }
+  [[nodiscard]] Duration get_busy_time() const override { return busy_time_; }
   uint64_t generate_random() override { return scheduler_.get_random().generate_bits(); }
   void post(Callback callback) override;
   void post_from_any_thread(Callback callback) override { post(std::move(callback)); }
@@ -38,6 +39,7 @@ class SimulatedLoop final : public EventLoop {
   [[nodiscard]] SimulatedProcess& get_process() const { return process_; }
   // Postpones the next iteration by `cost`. Returns the true time at which the work is finished.
   Duration charge_cpu_time(Duration cost) {
+    busy_time_ += cost;
     return busy_end_time_ = std::max(busy_end_time_, scheduler_.get_time()) + cost;
   }
 
@@ -70,6 +72,7 @@ class SimulatedLoop final : public EventLoop {
   TimerId wakeup_event_;
   Duration wakeup_time_ = Duration::max();
   Duration busy_end_time_{};
+  Duration busy_time_{};
   bool is_iterating_ = false;
   TaskScope tasks_;
 };

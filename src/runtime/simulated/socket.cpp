@@ -27,6 +27,7 @@ class SimulatedSocket::Handle final : public Connection {
   [[nodiscard]] uint64_t get_received_byte_count() const override {
     return socket_->received_byte_count_;
   }
+  [[nodiscard]] bool is_accepted() const override { return socket_->is_accepted_; }
   void set_receiving_paused(bool is_paused) override {
     socket_->is_paused_ = is_paused;
     socket_->schedule_delivery();
@@ -159,6 +160,9 @@ Duration SimulatedSocket::charge_packet(const Packet& packet) {
 
 void SimulatedSocket::queue_arrived_packet(Packet packet) {
   Scheduler& scheduler = network_.get_scheduler();
+  if (packet.kind == PacketKind::kOpen && peer_ && host_.get_process() != nullptr &&
+      !is_blocked(packet) && !network_.is_link_blocked(host_, *peer_host_))
+    peer_->is_accepted_ = true;
   if (!host_.get_packet_queue().has_costs()) {
     receive_packet(std::move(packet));
     return;
@@ -170,10 +174,14 @@ void SimulatedSocket::queue_arrived_packet(Packet packet) {
                            });
 }
 
-void SimulatedSocket::receive_packet(Packet packet) {
+bool SimulatedSocket::is_blocked(const Packet& packet) const {
   const bool is_filtered =
       packet.kind == PacketKind::kOpen && peer_host_ != &host_ && network_.is_firewalled(host_);
-  if (held_packets_.empty() && !is_filtered && !network_.is_link_blocked(*peer_host_, host_)) {
+  return is_filtered || network_.is_link_blocked(*peer_host_, host_);
+}
+
+void SimulatedSocket::receive_packet(Packet packet) {
+  if (held_packets_.empty() && !is_blocked(packet)) {
     process_packet(std::move(packet));
     return;
   }

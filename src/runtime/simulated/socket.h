@@ -51,6 +51,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   Duration charge_packet(const Packet& packet);
   // Called on the receiving end.
   void queue_arrived_packet(Packet packet);
+  [[nodiscard]] bool is_blocked(const Packet& packet) const;
   void receive_packet(Packet packet);
   void process_packet(Packet packet);
   void accept_connection();
@@ -80,6 +81,8 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   size_t unread_byte_count_ = 0;
   uint64_t received_byte_count_ = 0;
   bool is_delivery_scheduled_ = false;
+  // Set on the connecting end when the open packet has reached the other host.
+  bool is_accepted_ = false;
   bool is_paused_ = false;
   bool is_abandoned_ = false;
   bool is_closed_ = false;

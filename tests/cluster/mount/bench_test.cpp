@@ -89,7 +89,7 @@ TEST_F(MountBenchTest, RefusesMoreMountsThanTheThreadLimitAllows) {
   ASSERT_TRUE(start_cluster(1));
   EXPECT_TRUE(expect_failure(
       "ulimit -u 300; reelfs bench farm --config cluster/client.toml --sessions 20 --move-rate 0",
-      1, "20 sessions on 20 new mounts need 560 threads, but ulimit -u is 300"));
+      1, "20 sessions on 20 new mounts need 340 threads, but ulimit -u is 300"));
 }
 
 TEST_F(MountBenchTest, LargeFramesAreWrittenAndPlayedBack) {

@@ -94,7 +94,7 @@ INSTANTIATE_TEST_SUITE_P(Signals, KilledDaemonTest, testing::Values(SIGKILL, SIG
 
 // The end of a PID namespace kills all of its processes, as the kill of a cgroup does. The reply to
 // a read, of 16 + 7 bytes, is withheld, and the invalidation of a lock call waits for that page.
-TEST_F(GuestMountTest, KnownIssueCallsFailAfterTheDaemonIsKilledWithItsWatchdog) {
+TEST_F(GuestMountTest, KnownIssueCallsFailAfterTheDaemonIsKilledWithItsSupervisor) {
   const Outcome outcome = run_in_guest(R"sh(
     mkdir killed; printf content >b/file
     REELFS_DELAY_DIRECTORY=$PWD setsid unshare --pid --kill-child sh -c \
@@ -135,6 +135,7 @@ TEST_F(MountSemanticsTest, UserOtherThanRootMountsAndUnmounts) {
     # The lock fails unless the daemon lowers the kernel's size through its own mount point.
     printf 0123456789 >first/group/file
     exec 3<first/group/file
+    ./reelfs mount --restart first
     truncate -s 4 second/group/file
     flock 3
     test "$(cat <&3)" = 0123
@@ -174,13 +175,13 @@ TEST_F(MountSemanticsTest, UserOtherThanRootMountsAndUnmounts) {
 
 using MountDaemonTest = CountedMountFixture;
 
-TEST_F(MountDaemonTest, WatchdogIsOutsideTheDaemonsProcessGroup) {
+TEST_F(MountDaemonTest, SupervisorIsOutsideTheDaemonsProcessGroup) {
   EXPECT_TRUE(wait_until([&] {
-    pid_t watchdog_id = 0;
+    pid_t supervisor_id = 0;
     std::istringstream(
         run_shell(get_path(""), fmt::format("pgrep -P {}", get_daemon_id())).output) >>
-        watchdog_id;
-    return watchdog_id != 0 && getpgid(watchdog_id) != getpgid(get_daemon_id());
+        supervisor_id;
+    return supervisor_id != 0 && getpgid(supervisor_id) != getpgid(get_daemon_id());
   }));
 }
 

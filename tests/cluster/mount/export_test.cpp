@@ -51,6 +51,27 @@ TEST_F(MountExportTest, SquashedRootHasOnlyTheRightsOfItsGroups) {
   EXPECT_TRUE(run_script("setpriv --groups 3000 env -C show/artists ls"));
 }
 
+// The kernel passes the last two callers, and the servers refuse them.
+TEST_F(MountExportTest, CachedNameNeedsTheGroupThatTheServersRequire) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  EXPECT_TRUE(run_script(R"sh(
+    for group in 0 3000; do
+      install -d -o 4001 -g $group -m 770 a/show/$group; touch a/show/$group/frame
+    done
+    sleep 2  # The servers lease no directory that has just changed.
+    cache_name() {
+      for run in $(seq 20); do setpriv --reuid 4001 stat show/$1/frame >/dev/null; done
+    }
+    stat_as() { setpriv --reuid 4002 --regid 4002 "${@:2}" stat show/$1/frame 2>&1 || true; }
+    cache_name 3000; stat_as 3000 --groups 3000 | grep 'regular empty file'
+    cache_name 3000; stat_as 3000 --clear-groups | grep 'Permission denied'
+    cache_name 3000
+    stat_as 3000 --clear-groups --inh-caps +dac_read_search --ambient-caps +dac_read_search |
+      grep 'Permission denied'
+    cache_name 0; stat_as 0 --groups 0 | grep 'Permission denied'
+  )sh"));
+}
+
 TEST_F(MountExportTest, RootThatIsMovedBelowAFormerChildStaysUsable) {
   ASSERT_TRUE(mount_export("--read-write"));
   ASSERT_TRUE(run_script("mkdir -p show/{season,shot/take}"));
@@ -217,6 +238,35 @@ TEST_F(MountExportTest, KnownIssuePropagatedMountBecomesWritableWithItsExport) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "Read-only file system");
 }
 
+TEST_F(MountExportTest, KnownIssueRemountedReadOnlyMountStaysReadOnly) {
+  ASSERT_TRUE(mount_export(""));
+  const Outcome outcome = run_script(R"sh(
+    mount -i -o remount,ro show
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
+    while ((SECONDS < 30)); do
+      if touch show/frame 2>/dev/null; then echo "the mount is writable"; exit 1; fi
+      sleep 0.2
+    done
+  )sh");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "the mount is writable");
+}
+
+// The walks to `frame` make the kernel cache `shot`.
+TEST_F(MountExportTest, KnownIssueAccessReportsThatACachedDirectoryHasBecomeReadOnly) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  const Outcome outcome = run_script(R"sh(
+    mkdir -m 777 a/show/shot; install -m 666 /dev/null a/show/shot/frame
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1
+    while touch show/shot/frame; do ((SECONDS < 60)); sleep 0.1; done
+    setpriv --reuid 4001 bash -c 'while ((SECONDS < 30)); do
+      if [[ -e show/shot/frame && -w show/shot ]]; then echo "shot is writable"; exit 1; fi
+      sleep 0.01
+    done'
+  )sh");
+  if (outcome) GTEST_SKIP() << "the kernel has cached no attributes of the directory";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "shot is writable");
+}
+
 TEST_F(MountExportTest, AccessReportsThatASnapshotIsReadOnly) {
   ASSERT_TRUE(run_script(
       "touch a/frame; reelfs snapshot create --config cluster/client.toml --name nightly"));
@@ -290,6 +340,20 @@ TEST_F(MountExportTest, OpenDirectoryOfRootStaysReadableAfterAChmod) {
   ASSERT_TRUE(mount_export(""));
   EXPECT_TRUE(run_script(R"sh(
     perl -e 'opendir(D, "show") && chmod(0700, "a/show") or die; defined(readdir(D)) or die $!'
+  )sh"));
+}
+
+// The listings of `wide` are a burst of misses, so those of `tree` prefetch its subdirectories.
+TEST_F(MountExportTest, PrefetchedDirectoryIsOpenedWithTheRightsOfTheCaller) {
+  ASSERT_TRUE(mount_export(""));
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir -p a/show/wide/{1..64} a/show/tree/{shot,private}; touch a/show/tree/shot/frame
+    chown 4001 a/show/tree/private; chmod 711 a/show/tree/private
+    sleep 1
+    ls show/wide/* show/tree >/dev/null
+    if ls show/tree/private; then exit 1; fi
+    perl -e 'opendir(D, "show/tree/shot") && chmod(0, "a/show/tree/shot") or die $!;
+      grep(/frame/, readdir(D)) or die $!'
   )sh"));
 }
 

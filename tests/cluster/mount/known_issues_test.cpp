@@ -1,6 +1,7 @@
-// Each last check is expected to fail; docs/linux-limits.md describes the causes.
+// Each last check is expected to fail; see docs/known-issues.md and docs/linux-limits.md.
 #include <gtest/gtest-spi.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 
 #include "cluster/support/guest_mount_fixture.h"
 #include "cluster/support/mount_open_files_fixture.h"
@@ -16,6 +17,51 @@ TEST_F(MountKnownIssueTest, NewOwnerChangesTheModeThroughADescriptor) {
     perl -e 'open(F, ">a/frame") && chown(9, 0, "b/frame") or die; $> = 9; chmod(0600, \*F) or die $!'
   )sh")),
                           "Operation not permitted");
+}
+
+TEST_F(MountKnownIssueTest, ChownWithoutIdsOfAnotherUsersSetuidFileIsRefused) {
+  ASSERT_TRUE(run_script("install -m 4755 /dev/null a/tool"));
+  const Outcome outcome = run_script(R"sh(
+    perl -e 'open(F, "<a/tool") or die $!; $> = 9; chown(-1, -1, \*F) and die "chown has succeeded"'
+  )sh");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "chown has succeeded");
+}
+
+TEST_F(MountKnownIssueTest, FallocateReservesSpace) {
+  ASSERT_TRUE(run_script("fallocate --length 1MiB a/frame"));
+  struct stat attributes{};
+  ASSERT_EQ(stat(get_path("a/frame").c_str(), &attributes), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(attributes.st_blocks * 512, 1 << 20), "st_blocks");
+}
+
+TEST_F(MountKnownIssueTest, DeadMountIsReplacedThroughAPathThatEndsInADot) {
+  const Outcome outcome = run_script(R"sh(
+    mkdir c
+    reelfs mount --config cluster/client.toml --foreground c &>c.log &
+    trap 'umount -lc c' EXIT
+    until mountpoint -q c; do kill -0 $!; sleep 0.05; done
+    kill -KILL $!
+    wait $! || true
+    while stat -f c &>/dev/null; do sleep 0.05; done
+    reelfs mount --config cluster/client.toml c/.
+  )sh");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "cannot use the mount point c/.");
+}
+
+// Without a cache, the mount sends no request for the directory before the servers reclaim it.
+TEST_F(MountKnownIssueTest, RemotelyRemovedDirectoryKeepsItsParent) {
+  ASSERT_TRUE(run_script(R"sh(
+    mkdir -p b/shot/take; touch b/shot/frame
+    sed -i '1i metadata_cache_mib = 0' cluster/client.toml
+    umount a; reelfs mount --config cluster/client.toml a
+  )sh"));
+  const FileDescriptor directory = open_file("a/shot/take", O_RDONLY);
+  ASSERT_TRUE(run_script(R"sh(
+    exec 3<b/shot/take; rmdir b/shot/take
+    while chmod 755 /dev/fd/3; do ((SECONDS < 100)); sleep 0.2; done
+  )sh"));
+  const int error_number = get_error_number(faccessat(directory.get_value(), "../frame", F_OK, 0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0), "error_number");
 }
 
 TEST_F(MountKnownIssueTest, RemotelyRemovedFileIsOpenedThroughAPathDescriptor) {

@@ -146,7 +146,8 @@ TEST_F(MountPermissionsTest, AccessAppliesRootSquashingAndReadOnlyExports) {
     mkdir squashed read-only
     chmod 755 .
     trap 'umount squashed read-only' EXIT
-    reelfs mount --config worker/client.toml squashed
+    # With attribute timeouts, the kernel alone decides a stat or an access of a cached directory.
+    reelfs mount --config worker/client.toml --kernel-cache-mode names squashed
     until reelfs mount --config viewer/client.toml read-only; do ((SECONDS < 30)); sleep 0.2; done
     for _ in {1..15}; do
       setpriv --reuid 4001 stat squashed/show/{private/shared,secret,public} >/dev/null
@@ -200,10 +201,31 @@ TEST_F(GuestMountTest, OtherUsersNeitherPlantLinksNorInvalidateDirectories) {
 
 TEST_F(GuestMountTest, CallerWithACapabilityIsRefusedWithoutDetachingAMount) {
   EXPECT_TRUE(run_in_guest(R"sh(
+    umount a
+    reelfs mount --config "$OLDPWD"/cluster/client.toml --busy-poll 0 --kernel-cache-mode off a
     mkdir -m 700 a/private
     mkdir -p a/private/shot/scratch
     mount -t tmpfs tmpfs a/private/shot/scratch
     if setpriv --reuid 4001 --{inh,ambient}-caps=+dac_read_search stat a/private/shot; then exit 1; fi
+    mountpoint a/private/shot/scratch
+  )sh"));
+}
+
+TEST_F(InspectableGuestMountTest, CallerWithACapabilityGetsNoFileBelowACachedPrivateDirectory) {
+  EXPECT_TRUE(run_in_guest(R"sh(
+    mkdir -m 700 a/private
+    mkdir -m 777 a/private/shot{,/scratch}
+    install -m 666 /dev/null a/private/shot/frame
+    mount -t tmpfs tmpfs a/private/shot/scratch
+    while test -d a/private/shot; do sleep 0.02; done &
+    for command in 'stat frame' 'cat frame' ls 'touch new' 'mkdir new' 'rm frame' 'mv frame new'; do
+      until setpriv --reuid 4001 --{inh,ambient}-caps=+dac_read_search sh -c \
+          "cd a/private/shot && { $command && exit 1; exit 0; }; exit 2"; do
+        (($? == 2 && SECONDS < 200))
+      done
+    done
+    kill $!
+    [[ $(echo a/private/shot/*) == 'a/private/shot/frame a/private/shot/scratch' ]]
     mountpoint a/private/shot/scratch
   )sh"));
 }

@@ -43,6 +43,24 @@ bool set_posix_lock(const FileDescriptor& file, int16_t type) {
   return fcntl(file.get_value(), F_SETLK, &lock) == 0;
 }
 
+TEST_F(NfsMountTest, ExportShowsItsQuotaAndGetsEdquot) {
+  ASSERT_TRUE(run_script(R"sh(
+    mkdir -m 777 native/show
+    head -c 3000000 /dev/urandom | tee original | install -m 666 /dev/stdin native/show/scene
+    config=(--config cluster/client.toml --path /show)
+    reelfs quota set "${config[@]}" --size 2MiB --entries 100
+    reelfs export add "${config[@]}" --network 127.0.0.1 --read-write --any-port
+  )sh"));
+  EXPECT_TRUE(run_in_guest("/show", R"sh(
+    while mkdir /mnt/probe; do rmdir /mnt/probe; sleep 0.5; done
+    (touch /mnt/new 2>&1 || true) | grep 'Disk quota exceeded'
+    (cp /etc/passwd /mnt/scene 2>&1 || true) | grep 'Disk quota exceeded'
+    (dd if=original of=/mnt/scene oflag=append conv=notrunc,fsync 2>&1 || true) | grep 'Disk quota'
+    cmp original /mnt/scene
+    [[ $(df -B1 --output=size,avail,itotal /mnt | tail -1 | xargs) == '2097152 0 100' ]]
+  )sh"));
+}
+
 class NfsVersionTest : public NfsMountTest, public testing::WithParamInterface<std::string> {
   [[nodiscard]] std::string get_nfs_version() const override { return GetParam(); }
 };

@@ -17,7 +17,7 @@ TEST_F(InstallationTest, UnpackedPackageMountsAndRunsTheRenderJob) {
       ls -d "$(dirname "$page")/$target" >/dev/null
     done
     root/usr/bin/reelfs cluster start --directory cluster --nodes 3
-    root/usr/bin/reelfs bench render --config cluster/client.toml --sessions 2 --duration 1
+    root/usr/bin/reelfs bench task --config cluster/client.toml --sessions 2 --duration 1
   )sh"));
   const std::string mount = "root/usr/sbin/mount.reelfs cluster/client.toml ";
   EXPECT_TRUE(expect_failure(mount + "a -o rw,size=1", 1, "unknown option \"size=1\""));

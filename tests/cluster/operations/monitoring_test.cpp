@@ -40,7 +40,10 @@ TEST_F(MonitoringTest, LockHolderIsListedAndEvictionReleasesItsLock) {
 
     reelfs evict "${config[@]}" --session "$session"
     flock --timeout 60 b/shot/scene true
-    echo stale >&3 && exec 3>&- && [[ -s b/shot/scene ]] && exit 1
+    # The write fails if the mount has noticed the eviction. Until the close, so does any change.
+    echo stale >&3 || true
+    exec 3>&-
+    [[ -s b/shot/scene ]] && exit 1
     until touch a/new-session; do sleep 0.1; done
     reelfs sessions "${config[@]}" --json | jq -e "length > 0 and all(.session != $session)"
     ! reelfs evict "${config[@]}" --session "$session"
@@ -59,6 +62,7 @@ TEST_F(MonitoringTest, TopNamesTheHotDirectoryAndEscapesIt) {
 
 TEST_F(MonitoringTest, MetricsCountOperationsAndCoverTheAlertRules) {
   EXPECT_TRUE(run_under_load(R"sh(
+    reelfs quota set --config cluster/client.toml --path "${directory#a/}" --size 1GiB
     ln -s target a/link
     ln a/link a/second-link
     curl $url/metrics >metrics
@@ -66,9 +70,13 @@ TEST_F(MonitoringTest, MetricsCountOperationsAndCoverTheAlertRules) {
     grep -Fx 'reelfs_method_requests_total{method="link"} 1' metrics
     [[ -z $(grep -E 'method_[0-9]+"' metrics) ]]
     [[ -z $(grep -o '^reelfs_method_requests_total{[^}]*' metrics | sort | uniq -d) ]]
+    # Only the leader of the controller has the metrics of quotas.
+    metrics_urls=($(jq -r '.nodes[] | "http://\(.http_address)/metrics"' cluster/cluster.json))
     for name in $(grep -o 'reelfs_[a-z_]*' "$SOURCE_DIRECTORY/packaging/alerts.yml"); do
-      until curl $url/metrics | grep "^$name[ {]" >/dev/null; do echo "no $name"; sleep 1; done
+      until curl "${metrics_urls[@]}" | grep "^$name[ {]" >/dev/null; do echo "no $name"; sleep 1; done
     done
+    curl "${metrics_urls[@]}" |
+      grep -Fx 'reelfs_quota_byte_limit{path="/show/<img src=x>\\x1b[2J"} 1073741824'
     (curl $url/other 2>&1 || true) | grep 404
     curl --head $url/metrics | grep -i '^content-length'
     curl --header 'Host: LOCALHOST' $url/activity.json >/dev/null
@@ -80,14 +88,17 @@ TEST_F(MonitoringTest, MetricsCountOperationsAndCoverTheAlertRules) {
 TEST_F(MonitoringTest, BrowserPlotsTheClusterAndShowsNamesAsText) {
   ASSERT_TRUE(kill_nodes({2}));
   EXPECT_TRUE(run_under_load(R"sh(
+    reelfs quota set --config cluster/client.toml --path "${directory#a/}" --entries 50000
     until curl $url/status.json | jq -e '.health == "degraded"'; do :; done
     "$SOURCE_DIRECTORY/scripts/render-status-page" $url/ 3 --dump-dom | sed '/<script>/,$d' >page
     cat page
     grep -q 'id="health"[^>]*>degraded<' page
+    grep -q 'id="redundancy" class="degraded">2 of 3 nodes, 3 metadata replicas<' page
     grep -q '<td class="down">down</td>' page
     grep -q 'Remedy: ' page
     grep -qF '<td>/show/&lt;img src=x&gt;\x1b[2J</td>' page
     grep -qE '[0-9] [KMGT]?i?B of [0-9.]+ [MGT]iB used' page
+    grep -qE '<td>/show/&lt;img[^<]*</td><td>0 B</td><td>[0-9]+ of 50k</td><td><meter' page
     grep -q '<img' page && exit 1
     grep -qE '>updates [1-9]' page
     grep -qE '>p99 [1-9]' page
@@ -115,6 +126,22 @@ TEST_F(MonitoringTest, PageShowsThatItsNodeHangsOrHasDiedAndLeavesAGapInThePlots
     wait_for_page "$health == 'healthy' && $line_count > previousLineCount"
     kill -KILL $node_pid
     wait_for_page "$health == 'unknown' && document.body.className == 'stale'"
+  )sh"));
+}
+
+TEST_F(MonitoringTest, SelectedPathKeepsItsSpacesAndOutlastsUpdates) {
+  EXPECT_TRUE(run_script("url=http://" + get_node(0).http_address + R"sh(
+    source "$SOURCE_DIRECTORY/tests/cluster/browser.sh"
+    mkdir 'a/two  spaces'
+    (cd 'a/two  spaces' && while :; do touch frame && rm frame; done) &
+    writer_pid=$!
+    trap 'kill $writer_pid' EXIT
+    open_page $url/
+    cell='[...document.querySelectorAll("#directories td")].find((td) => td.textContent.includes("two"))'
+    wait_for_page "(window.cell = $cell) && (getSelection().selectAllChildren(cell), window.sampleCount = samples.length, true)"
+    wait_for_page 'samples.length > sampleCount + 1'
+    call_browser Runtime.evaluate '{"expression": "getSelection().toString()"}' | jq -e '.result.value == "/two  spaces"'
+    wait_for_page 'getSelection().removeAllRanges(), !cell.isConnected'
   )sh"));
 }
 

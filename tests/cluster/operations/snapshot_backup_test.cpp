@@ -80,10 +80,12 @@ TEST_F(SnapshotBackupTest, CopyHasTheHardLinksHolesAndAttributes) {
     set -eo pipefail
     config=(--config "$PWD"/cluster/client.toml)
     describe_tree() { (cd "$1" && find . -printf '%p %M %T@\n' ! -type d -printf '%p %n %s\n' | sort); }
+    describe_acls() { (cd "$1" && find . | sort | getfacl --numeric -); }
     update_backup() {
       reelfs snapshot create "${config[@]}" --name "$2"
       bash update-backup "$1" "$2"
       diff <(describe_tree "studio/.snapshot/$2") <(describe_tree backup)
+      diff <(describe_acls "studio/.snapshot/$2") <(describe_acls backup)
     }
     mkdir -p studio/{wip/shot,final,library}
     echo texture >studio/library/texture
@@ -92,14 +94,18 @@ TEST_F(SnapshotBackupTest, CopyHasTheHardLinksHolesAndAttributes) {
     ln studio/library/{texture,pipe} studio/wip/shot
     ln studio/library/notes studio
     truncate --size 64M studio/wip/sparse
+    setfacl -m u:4001:-,g:5001:rw studio/library/texture
     reelfs snapshot create "${config[@]}" --name initial
-    rsync -aHSX --modify-window=-1 studio/.snapshot/initial/ backup
+    rsync -aAHSX --modify-window=-1 studio/.snapshot/initial/ backup
 
     mv studio/wip/shot studio/final
     echo end >>studio/wip/sparse
     update_backup initial moved
     test "$(stat --format %b backup/wip/sparse)" -lt 2048
     chmod 751 studio
+    setfacl -m d:g:5001:rwx studio studio/library
+    setfacl -m u:4001:- studio/notes
+    setfacl -b studio/library/texture
     update_backup moved restricted
     rm studio/library/pipe
     mkfifo studio/library/pipe
@@ -136,7 +142,7 @@ TEST_F(SnapshotBackupTest, InterruptedUpdateKeepsEveryFileThatBothSnapshotsHave)
     reelfs snapshot create --config cluster/client.toml --name tuesday
     for line_count in $(seq "$(wc -l <update-backup)"); do
       rm -rf backup
-      rsync -aHSX studio/.snapshot/monday/ backup
+      rsync -aAHSX studio/.snapshot/monday/ backup
       bash <(head -n "$line_count" update-backup) monday tuesday
       for content in "${names[@]}" scene notes; do
         grep -rqx "$content" backup || { echo "$content is missing after line $line_count" && exit 1; }

@@ -19,14 +19,18 @@ class CountedMountFixture : public MountSemanticsTest {
  protected:
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(MountSemanticsTest::SetUp());
-    ASSERT_TRUE(run_script(fmt::format(R"sh(
-      mkdir -p b/1/2/3/4/5/6/7/8; touch b/1/2/3/4/5/6/7/8/file
+    ASSERT_TRUE(run_script("mkdir -p b/1/2/3/4/5/6/7/8; touch b/1/2/3/4/5/6/7/8/file"));
+    ASSERT_TRUE(mount_again(""));
+  }
+
+  Outcome mount_again(std::string_view options) const {
+    return run_script(fmt::format(R"sh(
       umount a
-      reelfs mount --foreground --config cluster/client.toml --server {} a &>/dev/null &
+      reelfs mount --foreground --config cluster/client.toml --server {} {} a &>/dev/null &
       until mountpoint -q a; do kill -0 $!; sleep 0.05; done
-      ln -s /proc/$! daemon
+      ln -sfn /proc/$! daemon
     )sh",
-                                       get_node(0).address)));
+                                  get_node(0).address, options));
   }
 
   // The daemon makes one write per FUSE reply or notification.

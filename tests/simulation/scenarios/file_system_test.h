@@ -18,8 +18,10 @@ namespace reelfs::simulation {
 class TestClient {
  public:
   TestClient(SimulatedCluster& cluster, client::ClientOptions options = {})
+      : TestClient(cluster, cluster.start_client(std::move(options))) {}
+  TestClient(SimulatedCluster& cluster, SimulatedClient client)
       : simulator_(cluster.get_simulator()),
-        client_(cluster.start_client(std::move(options))),
+        client_(client),
         session_(*client_.process.create_object<std::unique_ptr<client::Session>>(
             run_task(client::Session::create_session(client_.client)).value())) {}
 

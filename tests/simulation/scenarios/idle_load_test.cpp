@@ -99,7 +99,7 @@ TEST_F(IdleLoadTest, RequestRateDoesNotGrowWithTheChunks) {
   expect_rate_independent_of_chunks(SIZE_MAX);
 }
 
-TEST_F(IdleLoadTest, EndOfSessionCostsEachShardAtMostTwoEntries) {
+TEST_F(IdleLoadTest, EndOfSessionWithoutRowsCostsEachShardOneEntry) {
   constexpr size_t kSessionCount = 40;
   ClusterOptions options = make_idle_options(5, 0);
   options.specification.shards_per_node = 4;
@@ -116,11 +116,10 @@ TEST_F(IdleLoadTest, EndOfSessionCostsEachShardAtMostTwoEntries) {
     simulator_.run_for(1s);
   }
   simulator_.run_for(40s);
-  // Each of four shards logs one fence and one purge per session, and may have one periodic entry
-  // more or fewer.
+  // Each of four shards logs one fence per session, and may have one periodic entry more or fewer.
   const uint64_t entry_count = count_log_entries() - initial_count;
-  EXPECT_GE(entry_count, idle_count + 4 * (2 * kSessionCount - 1));
-  EXPECT_LE(entry_count, idle_count + 4 * (2 * kSessionCount + 1));
+  EXPECT_GE(entry_count, idle_count + 4 * (kSessionCount - 1));
+  EXPECT_LE(entry_count, idle_count + 4 * (kSessionCount + 1));
 }
 
 TEST_F(IdleLoadTest, UnlinkedOpenFileCausesFewPollsAndIsReclaimedAfterItsClose) {

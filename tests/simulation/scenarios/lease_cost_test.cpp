@@ -89,6 +89,30 @@ TEST_F(PathLeaseTest, IdleHolderIsToldOfAMoveAndDoesNotDelayIt) {
   EXPECT_EQ(*keys, (std::vector<LeaseKey>{{directory_, LeaseScope::kPath, "shot"}}));
 }
 
+TEST_F(PathLeaseTest, MoveWaitsForTheDependentCacheAlsoDuringRenewals) {
+  static constexpr Duration kInvalidationDuration = 800ms;
+  class SlowCache final : public client::DependentCache {
+    void start_invalidations(std::span<const LeaseKey> /*keys*/) override {}
+    Task<> wait_for_invalidations() override { co_await sleep_for(kInvalidationDuration); }
+  };
+  static SlowCache cache;
+  client::SessionLease& lease = reader_.get_session().get_cache().get_lease();
+  lease.set_dependent_cache(cache);
+  simulator_.run_for(2s);
+  ASSERT_EQ(reader_.run_task(walk_into_shot()).value().inode, shot_);
+  reader_.run_task([](client::SessionLease& renewed_lease) -> Task<> {
+    get_loop().start_timer(600ms, [&renewed_lease] { renewed_lease.use_lease(); });
+    co_return;
+  }(lease));
+  const TimePoint first_expiry = lease.get_expiry();
+  const Duration start = simulator_.get_time();
+  ASSERT_TRUE(is_ok(
+      client_.run_task(session_.rename_entry({}, {directory_, "shot"}, {kRootInode, "shot"}))));
+  EXPECT_GT(lease.get_expiry(), first_expiry);
+  EXPECT_GE(simulator_.get_time() - start, kInvalidationDuration);
+  EXPECT_LT(simulator_.get_time() - start, kLeaseDuration);
+}
+
 TEST_F(PathLeaseTest, ChangeOfTheParentsTimesRecallsNoName) {
   const LeaseKey key{directory_, LeaseScope::kPath, "shot"};
   const LeasedValues& values = reader_.get_session().get_cache().get_values();

@@ -44,7 +44,9 @@ class PathLeaseTest : public LeaseTest {
   }
   Task<bool> is_cached_without_groups() {
     co_return reader_.get_session()
-        .find_entry_without_groups({UserId(7), GroupId(7)}, {directory_, "shot"})
+        .find_entry_without_groups({UserId(7), GroupId(7)}, {directory_, "shot"},
+                                   client::LookupDetail::kDirectoryIdentity,
+                                   [](const Permissions&) { return false; })
         .has_value();
   }
   void SetUp() override {

@@ -231,6 +231,21 @@ TEST_F(LeaseTest, ManyMissesCacheTheWholeDirectory) {
   EXPECT_EQ(reader_.find_inode(directory_, "late"), late);
 }
 
+TEST_F(PathLeaseTest, PermissionsAreLeasedAgainAsSoonAsTheDirectoryHasSplit) {
+  const auto measure_permission_reads = [&] {
+    for (int round = 0; round < 2; ++round) {
+      EXPECT_TRUE(is_ok(reader_.run_task(reader_.get_session().get_directory_permissions(shot_))));
+      simulator_.run_for(10ms);
+    }
+    const Duration start = simulator_.get_time();
+    EXPECT_TRUE(is_ok(reader_.run_task(reader_.get_session().get_directory_permissions(shot_))));
+    return simulator_.get_time() - start;
+  };
+  EXPECT_LT(measure_permission_reads(), NetworkConditions().minimum_delay);
+  split_directory(shot_);
+  EXPECT_LT(measure_permission_reads(), NetworkConditions().minimum_delay);
+}
+
 TEST_F(PathLeaseTest, CreatesNeitherRecallNorWaitForThePath) {
   simulator_.get_network().isolate_host(reader_.get_process().get_host());
   EXPECT_LT(create_override(), kLeaseDuration / 10);

@@ -1,4 +1,5 @@
 // An evicted holder of a lock file changes no file of any shard after the next holder has the lock.
+#include "metadata/session/fence_relay.h"
 #include "simulation/scenarios/file_system_test.h"
 
 namespace reelfs::simulation {
@@ -7,7 +8,7 @@ namespace {
 // The holder's requests are sent directly, like those of a client that never learns of its expiry.
 class LockFileEviction {
  public:
-  explicit LockFileEviction(uint64_t seed) : simulator_(seed) {}
+  LockFileEviction(uint64_t seed, bool uses_relay) : uses_relay_(uses_relay), simulator_(seed) {}
 
   Simulator& get_simulator() { return simulator_; }
 
@@ -24,16 +25,20 @@ class LockFileEviction {
       tasks.push_back(waiter_.start_task(lock_and_write(pairs_[index])));
     }
     tasks.push_back(waiter_.start_task(evict_holder(get_random().generate_duration(0s, 3s))));
-    for (size_t count = 0; count < kFaultCount; ++count) inject_fault();
-    EXPECT_TRUE(simulator_.run_until(
-        [&] { return std::ranges::all_of(tasks, &Future<Status>::is_ready); }, 30s));
+    if (uses_relay_) make_relay_miss_a_shard();
+    for (size_t count = uses_relay_ ? 2 : 0; count < kFaultCount; ++count) inject_fault();
+    const bool has_finished = simulator_.run_until(
+        [&] { return std::ranges::all_of(tasks, &Future<Status>::is_ready); }, 30s);
     for (const Future<Status>& task : tasks) {
       if (task.is_ready()) EXPECT_TRUE(is_ok(task.take_ready_value()));
     }
-    return std::ranges::count_if(pairs_, [this](const FilePair& pair) {
+    const size_t overwritten_count = std::ranges::count_if(pairs_, [this](const FilePair& pair) {
       const ReadRequest request{.inode = pair.data_inode, .length = 3};
       return waiter_.run_task(waiter_.get_session().call(request)).value().data.get_view() != "new";
     });
+    // A holder that is never fenced keeps writing.
+    EXPECT_TRUE(has_finished || overwritten_count > 0);
+    return overwritten_count;
   }
 
  private:
@@ -90,6 +95,32 @@ class LockFileEviction {
     co_return Status();
   }
 
+  // A data file's shard lacks a majority for longer than the timeout of the relay's call, while the
+  // relay and the holder's home shard keep theirs.
+  void make_relay_miss_a_shard() {
+    const ClusterMap map = *cluster_.collect_status().value().map;
+    const auto keeps_majority = [&](ShardId shard, const std::vector<NodeId>& nodes) {
+      const std::vector<NodeId>& voters = map.shards[shard.value].replicas;
+      return 2 * std::ranges::count_if(
+                     nodes, [&](NodeId node) { return std::ranges::count(voters, node) > 0; }) <
+             std::ssize(voters);
+    };
+    for (const FilePair& pair : pairs_) {
+      std::vector<NodeId> nodes = map.shards[get_home_shard(pair.data_inode).value].replicas;
+      nodes.resize((nodes.size() / 2) + 1);
+      if (!keeps_majority(metadata::session::kRelayShard, nodes) ||
+          !keeps_majority(get_home_shard(holder_.get_session().get_id()), nodes)) {
+        continue;
+      }
+      for (const NodeId node : nodes)
+        simulator_.get_network().isolate_host(cluster_.get_host(node));
+      simulator_.run_for(10s);
+      simulator_.get_network().heal_partitions();
+      simulator_.run_for(2s);
+      return;
+    }
+  }
+
   // Three nodes can be the majority of a shard.
   void inject_fault() {
     for (size_t count = get_random().generate_between(1, 3); count > 0; --count) {
@@ -109,12 +140,14 @@ class LockFileEviction {
   }
 
   // As in a large cluster, a broadcast takes several ticks.
-  static ClusterOptions make_options() {
+  [[nodiscard]] ClusterOptions make_options() const {
     ClusterOptions options{.node_count = kNodeCount};
     options.node.metadata.sessions.shard_calls_per_tick = 5;
+    if (uses_relay_) options.node.metadata.sessions.relayed_fences_per_tick = kNodeCount;
     return options;
   }
 
+  bool uses_relay_;
   Simulator simulator_;
   SimulatedCluster cluster_{simulator_, make_options()};
   TestClient holder_{cluster_};
@@ -122,24 +155,41 @@ class LockFileEviction {
   std::vector<FilePair> pairs_;
 };
 
-constexpr uint64_t kEvictionSeedCount = 12;
+// A planted bug must be detected within the seeds that the correct code runs.
+uint64_t get_eviction_seed_count(bool uses_relay) { return uses_relay ? 6 : 12; }
 
-TEST(LockFileFenceTest, EvictedHolderOverwritesNoFileDuringFaults) {
-  for (uint64_t index = 0; index < kEvictionSeedCount; ++index) {
-    const uint64_t seed = GTEST_FLAG_GET(random_seed) * kEvictionSeedCount + index;
+void expect_no_overwritten_files(bool uses_relay) {
+  const uint64_t seed_count = get_eviction_seed_count(uses_relay);
+  for (uint64_t index = 0; index < seed_count; ++index) {
+    const uint64_t seed = GTEST_FLAG_GET(random_seed) * seed_count + index;
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    EXPECT_EQ(LockFileEviction(seed).count_overwritten_files(), 0);
+    EXPECT_EQ(LockFileEviction(seed, uses_relay).count_overwritten_files(), 0);
   }
 }
 
-TEST(LockFileFenceTest, DetectsAReleaseBeforeAllFences) {
-  size_t overwritten_count = 0;
-  for (uint64_t seed = 0; seed < kEvictionSeedCount && overwritten_count == 0; ++seed) {
-    LockFileEviction eviction(seed);
-    eviction.get_simulator().get_hooks().plant_bug("session.release_before_all_fences");
-    overwritten_count = eviction.count_overwritten_files();
+TEST(LockFileFenceTest, EvictedHolderOverwritesNoFileDuringFaults) {
+  expect_no_overwritten_files(/*uses_relay=*/false);
+}
+
+TEST(LockFileFenceTest, EvictedHolderOverwritesNoFileAfterTheRelayMissedAShard) {
+  expect_no_overwritten_files(/*uses_relay=*/true);
+}
+
+bool detects_planted_bug(std::string_view bug_name, bool uses_relay) {
+  for (uint64_t seed = 0; seed < get_eviction_seed_count(uses_relay); ++seed) {
+    LockFileEviction eviction(seed, uses_relay);
+    eviction.get_simulator().get_hooks().plant_bug(bug_name);
+    if (eviction.count_overwritten_files() > 0) return true;
   }
-  EXPECT_GT(overwritten_count, 0);
+  return false;
+}
+
+TEST(LockFileFenceTest, DetectsAReleaseBeforeAllFences) {
+  EXPECT_TRUE(detects_planted_bug("session.release_before_all_fences", /*uses_relay=*/false));
+}
+
+TEST(LockFileFenceTest, DetectsARelayThatIgnoresAFailure) {
+  EXPECT_TRUE(detects_planted_bug("session.relay_ignores_failure", /*uses_relay=*/true));
 }
 
 }  // namespace

@@ -59,7 +59,7 @@ class FsckTest : public ClusterTest {
                metadata::ResolveRequest{prepare_effect(shard, std::move(effect)), WallTime()});
   }
   [[nodiscard]] metadata::HashedName hash_name(InodeId directory, const std::string& name) const {
-    return {directory, compute_name_hash(connection_->get_map().name_hash_key, name), name};
+    return {directory, compute_name_hash(connection_->get_map(), name), name};
   }
   void set_entry(InodeId directory, const std::string& name,
                  std::optional<metadata::EntryTarget> target) {

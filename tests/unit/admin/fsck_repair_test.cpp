@@ -237,6 +237,23 @@ TEST_F(FsckRepairTest, DiffOfASnapshotFromBeforeTheRepairFindsFilesBelowAWrongPa
   EXPECT_THAT(diff->changed_paths, ElementsAre("outer/inner", "outer/inner/new"));
 }
 
+TEST_F(FsckRepairTest, DiffFindsAHardLinkWithoutListingUnrelatedDirectories) {
+  constexpr size_t kUnrelatedCount = 20;
+  ClusterConnection& connection = cluster_->get_admin_connection();
+  InodeId directory;
+  for (size_t index = 0; index <= kUnrelatedCount; ++index)
+    directory = run_client(session_->create_directory({}, {outer_, std::to_string(index)}))->inode;
+  ASSERT_TRUE(is_ok(run_client(session_->link_inode({}, file_, {directory, "old"}))));
+  ASSERT_TRUE(is_ok(simulator_.run_task(create_snapshot(connection, "monday"))));
+  ASSERT_TRUE(is_ok(run_client(session_->link_inode({}, file_, {inner_, "new"}))));
+  ASSERT_TRUE(is_ok(simulator_.run_task(create_snapshot(connection, "tuesday"))));
+  const auto diff = simulator_.run_task(compare_snapshots(connection, "monday", "tuesday"));
+  ASSERT_TRUE(is_ok(diff));
+  EXPECT_THAT(diff->changed_paths,
+              ElementsAre("outer/20/old", "outer/inner", "outer/inner/frame", "outer/inner/new"));
+  EXPECT_LT(diff->listed_directory_count, kUnrelatedCount);
+}
+
 TEST_F(FsckRepairTest, DoesNotMakeADirectoryItsOwnAncestor) {
   set_entry(kRootInode, "outer", std::nullopt);
   set_entry(inner_, "outer", {{outer_, FileType::kDirectory}});

@@ -9,6 +9,34 @@ namespace {
 using testing::Contains;
 using testing::ElementsAre;
 
+TEST_F(FsckTest, SummariesOfACleanTreeGiveTheCountsOfItsRows) {
+  simulator_.get_hooks().set_path_probability("fsck.read_whole_rows", 0);
+  EXPECT_TRUE(find_damage().empty());
+  EXPECT_EQ(simulator_.get_hooks().get_coverage_count("fsck.whole_entries_read"), 0);
+  const std::string text = format_fsck_text(report_);
+  simulator_.get_hooks().set_path_probability("fsck.read_whole_rows", 1);
+  EXPECT_TRUE(find_damage().empty());
+  EXPECT_EQ(format_fsck_text(report_), text);
+}
+
+TEST_F(FsckTest, ExcludesFilesThatAreDeletedDuringTheScanButReportsALostOne) {
+  constexpr int kFileCount = 300;
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_TRUE(
+        is_ok(run_client(session_->create_entry({.entry = {outer_, std::to_string(index)}}))));
+  }
+  set_entry(inner_, "frame", std::nullopt);
+  const auto remove_files = [](client::Session& session, InodeId directory) -> Task<Status> {
+    for (int index = 0; index < kFileCount; ++index)
+      CO_RETURN_IF_ERROR(co_await session.remove_entry({}, {directory, std::to_string(index)}));
+    co_return Status();
+  };
+  client_->process.get_main_loop().spawn_task(remove_files(*session_, outer_));
+  EXPECT_TRUE(find_damage().contains(DamageKind::kOrphanInode));
+  EXPECT_EQ(report_.findings.size(), 1) << format_fsck_text(report_);
+  EXPECT_GT(simulator_.get_hooks().get_coverage_count("fsck.deleted_inode_excluded"), 0);
+}
+
 TEST_F(FsckTest, CountsACleanTreeAndAcceptsAnUnlinkedOpenFile) {
   ASSERT_TRUE(is_ok(run_client(session_->link_inode({}, file_, {kRootInode, "link"}))));
   ASSERT_TRUE(is_ok(run_client(publish_file("/open", 10))));
@@ -97,6 +125,13 @@ TEST_F(FsckTest, DetectsAMissingPartition) {
 
 TEST_F(FsckTest, DetectsStalePartitionPermissions) {
   apply_effect(inner_, metadata::SetPartitionPermissions{inner_, {}});
+  EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kWrongPartitionPermissions));
+}
+
+TEST_F(FsckTest, DetectsAStaleDefaultAclOfAPartition) {
+  Permissions permissions = run_client(session_->get_directory_permissions(inner_)).value();
+  permissions.acls.default_acl = {{AclTag::kOwner}, {AclTag::kOwningGroup}, {AclTag::kOthers}};
+  apply_effect(inner_, metadata::SetPartitionPermissions{inner_, permissions});
   EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kWrongPartitionPermissions));
 }
 

@@ -1,6 +1,7 @@
-
+#include <gtest/gtest-spi.h>
 
 #include "admin/recovery.h"
+#include "simulation/usage_check.h"
 #include "support/cluster_test.h"
 
 namespace reelfs::admin {
@@ -12,9 +13,10 @@ class RecoveryPlanTest : public ClusterTest {
   static constexpr int kMaximumAttemptCount = 1000;
 
   void SetUp() override { start_nodes(4); }
-  void start_nodes(size_t node_count) {
+  void start_nodes(size_t node_count, FeatureVersion feature_version = kNewestFeatureVersion) {
     simulation::ClusterOptions options = make_options(node_count);
     options.specification.shards_per_node = 4;
+    options.specification.feature_version = feature_version;
     start_cluster(options);
     initial_shards_ = collect_status().shards;
     survivor_ = initial_shards_.back().voters.front();
@@ -105,40 +107,71 @@ TEST_F(RecoveryPlanTest, CallToAShardWithoutASurvivorReturns) {
   EXPECT_TRUE(has_error(simulator_.run_task(reply.get_value()), ErrorCode::kStaleInode));
 }
 
-TEST_F(RecoveryPlanTest, RemovalOfASurplusNameKeepsTheFile) {
-  // Only the root's shard loses the rename, because the other has no replica on the stopped node.
-  const std::vector<NodeId> voters = initial_shards_.front().voters;
-  const auto has_stopped_voter = [&](InodeId inode) {
-    return std::ranges::count(initial_shards_[get_home_shard(inode).value].voters, voters[0]) > 0;
-  };
-  InodeId directory = kRootInode;
-  std::string path;
-  for (int attempt = 0; has_stopped_voter(directory); ++attempt) {
-    ASSERT_LT(attempt, kMaximumAttemptCount);
-    path = fmt::format("/shot-{}/", attempt);
-    directory = run_client(client::create_directories(*session_, {}, path)).value();
+class SurplusNameTest : public RecoveryPlanTest {
+ protected:
+  // Removes the old name of a half-applied rename, and the file "removed", before the repair.
+  void remove_names_after_recovery() {
+    // Only the root's shard loses the rename, because the other has no replica on the stopped node.
+    const std::vector<NodeId> voters = initial_shards_.front().voters;
+    const auto has_stopped_voter = [&](InodeId inode) {
+      return std::ranges::count(initial_shards_[get_home_shard(inode).value].voters, voters[0]) > 0;
+    };
+    InodeId directory = kRootInode;
+    std::string path;
+    for (int attempt = 0; has_stopped_voter(directory); ++attempt) {
+      ASSERT_LT(attempt, kMaximumAttemptCount);
+      path = fmt::format("/shot-{}/", attempt);
+      directory = run_client(client::create_directories(*session_, {}, path)).value();
+    }
+    ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 100))));
+    removed_inode_ = run_client(publish_file("/removed", 100)).value();
+    simulator_.run_for(1s);
+    cluster_->get_host(voters[0]).kill_process();
+    if (absent_node_) cluster_->start_node(*absent_node_);
+    ASSERT_TRUE(
+        is_ok(run_client(session_->rename_entry({}, {kRootInode, "frame"}, {directory, "frame"}))));
+    published_files_ = {{path + "frame", published_files_.at("/frame")}};
+    simulator_.run_for(5s);
+    for (const NodeId node : {voters[1], voters[2]}) cluster_->get_host(node).kill_process();
+    cluster_->start_node(voters[0]);
+    ASSERT_NO_FATAL_FAILURE(recover_without_nodes({voters[1], voters[2]}));
+    simulator_.run_for(5s);
+    replace_session();
+    for (const char* name : {"frame", "removed"})
+      ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, name}))));
+    simulator_.run_for(2min);
+    repair_tree();
+    simulator_.run_for(2min);
   }
-  ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 100))));
-  const InodeId removed_inode = run_client(publish_file("/removed", 100)).value();
-  simulator_.run_for(1s);
-  cluster_->get_host(voters[0]).kill_process();
-  ASSERT_TRUE(
-      is_ok(run_client(session_->rename_entry({}, {kRootInode, "frame"}, {directory, "frame"}))));
-  published_files_ = {{path + "frame", published_files_.at("/frame")}};
-  simulator_.run_for(5s);
-  for (const NodeId node : {voters[1], voters[2]}) cluster_->get_host(node).kill_process();
-  cluster_->start_node(voters[0]);
-  ASSERT_NO_FATAL_FAILURE(recover_without_nodes({voters[1], voters[2]}));
-  simulator_.run_for(5s);
-  replace_session();
-  for (const char* name : {"frame", "removed"})
-    ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, name}))));
-  simulator_.run_for(2min);
-  repair_tree();
-  simulator_.run_for(2min);
+
+  std::optional<NodeId> absent_node_;
+  InodeId removed_inode_;
+};
+
+TEST_F(SurplusNameTest, RemovalOfASurplusNameKeepsTheFile) {
+  ASSERT_NO_FATAL_FAILURE(remove_names_after_recovery());
   EXPECT_TRUE(is_ok(run_client(read_published_files())));
   EXPECT_TRUE(
-      has_error(run_client(session_->get_attributes(removed_inode)), ErrorCode::kStaleInode));
+      has_error(run_client(session_->get_attributes(removed_inode_)), ErrorCode::kStaleInode));
+}
+
+// Some node is down at all times, so the upgrade does not complete.
+class SurplusNameUpgradeTest : public SurplusNameTest {
+ protected:
+  void SetUp() override {
+    start_nodes(4, kFeatureVersion3);
+    const std::vector<NodeId>& voters = initial_shards_.front().voters;
+    for (absent_node_ = NodeId(); std::ranges::count(voters, *absent_node_) > 0;)
+      absent_node_ = absent_node_->get_next();
+    cluster_->get_host(*absent_node_).kill_process();
+  }
+};
+
+TEST_F(SurplusNameUpgradeTest, KnownIssueRemovalOfASurplusNameKeepsTheFileDuringAnUpgrade) {
+  ASSERT_NO_FATAL_FAILURE(remove_names_after_recovery());
+  ASSERT_EQ(collect_status().map->feature_version, kFeatureVersion3);
+  const Status read_status = run_client(read_published_files());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ok(read_status)), "read_status");
 }
 
 // Five of eight nodes are lost, so some shards keep their majority and others have no survivor.
@@ -175,6 +208,15 @@ class PartialRecoveryTest : public RecoveryPlanTest {
   std::vector<NodeId> lost_nodes_{NodeId(3), NodeId(4), NodeId(5), NodeId(6), NodeId(7)};
 };
 
+// The last check is expected to fail: only a replica of the controller can continue it.
+TEST_F(PartialRecoveryTest, KnownIssueControllerWithoutASurvivorIsRecovered) {
+  lost_nodes_ = collect_status().map->find_shard(kControllerShard)->replicas;
+  for (const NodeId node : lost_nodes_) cluster_->get_host(node).cut_power();
+  simulator_.run_for(5s);
+  const auto plans = plan_recovery(collect_status(), lost_nodes_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ok(plans)), "the controller cannot restart empty");
+}
+
 TEST_F(PartialRecoveryTest, NoShardRestartsEmptyWhileAnUnnamedNodeIsAbsent) {
   for (const NodeId node : lost_nodes_) cluster_->get_host(node).cut_power();
   cluster_->get_host(NodeId(2)).cut_power();
@@ -202,7 +244,9 @@ TEST_F(PartialRecoveryTest, EmptyShardIssuesNoInodeNumberAgainAndTheTreeIsRepair
   for (const NodeId node : lost_nodes_) cluster_->start_node(node);
   ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
   EXPECT_TRUE(has_error(run_client(session_->get_attributes(lost_inode)), ErrorCode::kStaleInode));
-  EXPECT_TRUE(cluster_->run_fsck().is_clean());
+  const FsckReport report = cluster_->run_fsck();
+  EXPECT_TRUE(report.is_clean()) << format_fsck_text(report);
+  EXPECT_TRUE(is_ok(simulation::wait_for_correct_usage(*cluster_)));
 }
 
 TEST_F(PartialRecoveryTest, SessionOfAnEmptyHomeShardIsFencedAndLosesItsLock) {

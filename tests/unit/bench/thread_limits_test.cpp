@@ -23,8 +23,8 @@ TEST(ThreadLimitsTest, NamesTheLimitThatTheMountsWouldExceed) {
     write_line("sys/fs/cgroup/user/session/pids.max", "max");
     write_line(limit_path, "1000");
     write_line(limit_path.parent_path() / "pids.current", "500");
-    EXPECT_TRUE(check_thread_limits(16, 16, root.get_path())) << limit_path;
-    const Status status = check_thread_limits(17, 17, root.get_path());
+    EXPECT_TRUE(check_thread_limits(26, 26, root.get_path())) << limit_path;
+    const Status status = check_thread_limits(27, 27, root.get_path());
     ASSERT_FALSE(status) << limit_path;
     EXPECT_THAT(status.error().message,
                 testing::HasSubstr(limit_path.filename().string() + " is 1000"));

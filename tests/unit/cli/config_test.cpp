@@ -5,6 +5,7 @@
 #include "cli/config/cluster_directory.h"
 #include "cli/config/server_config.h"
 #include "cli/local_files.h"
+#include "runtime/real/system_limits.h"
 #include "support/temporary_directory.h"
 
 namespace reelfs::cli {
@@ -35,6 +36,24 @@ class ConfigTest : public testing::Test {
   std::filesystem::path server_path_ = directory_.get_node_directory(NodeId(1)) / kServerConfigName;
   std::string server_text_ = *read_whole_file(server_path_);
 };
+
+TEST_F(ConfigTest, NodesOfAMachineShareAQuarterOfItsMemory) {
+  constexpr uint64_t kGibibyte = uint64_t{1} << 30;
+  EXPECT_EQ(choose_default_cache_bytes(server_path_, 48 * kGibibyte), 4 * kGibibyte);
+  EXPECT_EQ(choose_default_cache_bytes(server_path_, 4 * kGibibyte), kGibibyte);
+}
+
+TEST_F(ConfigTest, MemoryLimitIncludesThatOfAnAncestorCgroup) {
+  const std::filesystem::path root = root_.get_path();
+  for (const auto& [path, content] :
+       {std::pair("proc/self/cgroup", "0::/slice/service\n"),
+        std::pair("sys/fs/cgroup/slice/memory.max", "1048576\n"),
+        std::pair("sys/fs/cgroup/slice/service/memory.max", "max\n")}) {
+    std::filesystem::create_directories((root / path).parent_path());
+    ASSERT_TRUE(write_whole_file(root / path, content, kPublicFileMode));
+  }
+  EXPECT_EQ(read_memory_limit_bytes(root), 1048576);
+}
 
 TEST_F(ConfigTest, GeneratedServerConfigLoadsWithPathsRelativeToItself) {
   const ServerConfig config = load_server_config(server_path_).value();

@@ -45,6 +45,17 @@ CO_TEST_F(FailoverTest, AvoidsNodeWithoutQuorumAndReturnsAfterItRecovers) {
       co_await wait_until([&] { return session_->get_current_address() == home_address; }, 5s));
 }
 
+CO_TEST_F(FailoverTest, KeepAlivesLeaveANodeThatAnswersOnlyOtherRequests) {
+  session_.reset();
+  // The hedge delay that an overload causes.
+  Client client(simulator_.get_test_process().get_network(),
+                {.addresses = {"node0:1"}, .minimum_hedge_delay = 8s});
+  CO_ASSERT_OK_AND_ASSIGN(const auto session, co_await Session::create_session(client));
+  state.address_that_drops_keep_alives = session->get_current_address();
+  state.keep_alives.clear();
+  EXPECT_TRUE(co_await wait_until([&] { return !state.keep_alives.empty(); }, 20s));
+}
+
 CO_TEST_F(FailoverTest, WaitsThroughOutageOfAllNodes) {
   for (const auto& [address, host] : hosts_) host->kill_process();
   const Future<Status> outcome =

@@ -27,6 +27,7 @@ struct FakeState {
   std::vector<KeepAliveRequest> keep_alives;
   // Keep-alives that arrive meanwhile are never answered.
   bool drops_keep_alives = false;
+  std::string address_that_drops_keep_alives;
 
   // Applies to creates, removes and writes.
   Duration mutation_delay{};
@@ -117,7 +118,8 @@ class FakeNode {
   }
   Task<Result<ReportRound>> answer_request(KeepAliveRequest request) {
     if (state_.are_sessions_expired) co_return make_error(ErrorCode::kSessionExpired);
-    if (state_.drops_keep_alives) co_await sleep_for(60min);
+    if (state_.drops_keep_alives || address_ == state_.address_that_drops_keep_alives)
+      co_await sleep_for(60min);
     state_.keep_alives.push_back(std::move(request));
     co_return state_.round;
   }

@@ -78,5 +78,60 @@ CO_TEST_F(ReadCacheTest, ActiveReadersGetEqualSharesAndFetchNoBlockTwice) {
   for (const Reader& reader : readers_) EXPECT_EQ(reader.count_blocks_ahead(), 3);
 }
 
+class WholeReadTest : public SimulatedTest {
+ protected:
+  WholeReadTest() { cache_.enable_whole_read(); }
+
+  Task<Result<ReadResponse>> fetch_range(uint64_t offset, uint32_t length) {
+    ++fetch_count_;
+    if (offset + length > readable_size_) co_return make_error(ErrorCode::kIoError);
+    const ReadResponse response{Bytes(content_.substr(offset, length)), content_.size()};
+    co_await sleep_for(1ms);
+    co_return response;
+  }
+  Task<std::string> read_bytes(uint64_t offset, uint64_t generation = 0) {
+    const auto response =
+        co_await cache_.read_range(offset, 2, ContentGeneration(generation), known_size_);
+    co_return response ? std::string(response->data.get_view()) : "error";
+  }
+
+  std::string content_ = "abcdefgh";
+  uint64_t known_size_ = content_.size();
+  uint64_t readable_size_ = UINT64_MAX;
+  int fetch_count_ = 0;
+  ReadCachePool pool_{ReadCache::kBlockSize};
+  ReadCache cache_{pool_, std::bind_front(&WholeReadTest::fetch_range, this), ContentGeneration(),
+                   std::nullopt};
+};
+
+CO_TEST_F(WholeReadTest, SmallFileIsFetchedOncePerGeneration) {
+  EXPECT_EQ(co_await read_bytes(0), "ab");
+  EXPECT_EQ(co_await read_bytes(6), "gh");
+  EXPECT_EQ(fetch_count_, 1);
+  content_ = "ABCDEFGH";
+  EXPECT_EQ(co_await read_bytes(2, /*generation=*/1), "CD");
+}
+
+CO_TEST_F(WholeReadTest, FileThatHasGrownIsReadToItsEnd) {
+  content_ += "ij";
+  EXPECT_EQ(co_await read_bytes(0), "ab");
+  EXPECT_EQ(co_await read_bytes(8), "ij");
+}
+
+CO_TEST_F(WholeReadTest, FailureOutsideTheRequestedRangeIsIgnored) {
+  readable_size_ = 4;
+  EXPECT_EQ(co_await read_bytes(0), "ab");
+}
+
+CO_TEST_F(WholeReadTest, ContentThatAnotherGenerationHasOvertakenIsDiscarded) {
+  const auto read_first_bytes = [](Task<std::string> read) -> Task<> { co_await read; };
+  TaskScope scope;
+  scope.spawn_task(read_first_bytes(read_bytes(0)));
+  content_ = "ABCDEFGH";
+  EXPECT_EQ(co_await read_bytes(2, /*generation=*/1), "CD");
+  co_await sleep_for(1s);
+  EXPECT_EQ(co_await read_bytes(4, /*generation=*/1), "EF");
+}
+
 }  // namespace
 }  // namespace reelfs::client

@@ -304,6 +304,25 @@ TEST_F(GroupPlannerTest, FullDiskKeepsItsMembersWhileCompactionCanFreeItsSpace) 
   EXPECT_EQ(count_encoded_memberships().at(kFirstDisk), member_count);
 }
 
+TEST_F(GroupPlannerTest, NearlyFullDisksKeepTheirMembersWhileTheirSpaceVaries) {
+  create_cluster(12, 3, 2);
+  fill_groups(kDiskBytes / 2000);
+  const ClusterMap initial_map = map_;
+  for (uint64_t round = 0; round < 5; ++round) {
+    const Observation observation = observe_cluster();
+    for (NodeStatus& status : statuses_) {
+      // Other programs leave 2.5 to 4.5%.
+      for (DataDiskStatus& disk : status.data_disks) {
+        disk.usage.available_bytes =
+            kDiskBytes / 200 * (5 + (status.node.value + 2 * disk.index.value + round) % 5);
+      }
+    }
+    GroupPlanner(map_, observation.list_statuses(), options_.maximum_moves_per_node)
+        .move_members_off_full_disks();
+    ASSERT_TRUE(map_ == initial_map) << round;
+  }
+}
+
 TEST_F(GroupPlannerTest, MoveOffAFullDiskLeavesSpaceForWrites) {
   create_cluster(12, 3, 2);
   fill_groups(kDiskBytes / 200);

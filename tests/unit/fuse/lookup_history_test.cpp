@@ -25,12 +25,15 @@ class LookupHistoryTest : public SimulatedTest {
     co_return needs_alias;
   }
   void record_request(uint32_t opcode) {
-    const fuse_in_header header{.opcode = opcode, .pid = kUninspectableThread};
+    const fuse_in_header header{
+        .opcode = opcode, .nodeid = kRootNode.value, .pid = kUninspectableThread};
     history_.record_request(std::bit_cast<std::array<char, sizeof(header)>>(header).data());
   }
 
   const KernelName name_{kRootNode, "name"};
-  LookupHistory history_;
+  NodeTable nodes_;
+  FillHistory fills_{nodes_};
+  LookupHistory history_{nodes_, fills_};
 };
 
 CO_TEST_F(LookupHistoryTest, RetryOutlastsFailedLookupAndReplacedParent) {
@@ -48,7 +51,7 @@ CO_TEST_F(LookupHistoryTest, FailedLookupReplacesEarlierDirectory) {
   co_await look_up_directory(name_, 20);
   co_await look_up_directory(source, 21);
   history_.record_failed_lookup(kUninspectableThread, name_);
-  const RecentLookups lookups = history_.take_lookups(kUninspectableThread);
+  const RecentLookups lookups = *history_.take_lookups(kUninspectableThread, {&source, &name_});
   EXPECT_EQ(lookups.resolve_name(source).directory, InodeId(21));
   EXPECT_EQ(lookups.resolve_name(name_).directory, InodeId());
 }
@@ -59,6 +62,34 @@ CO_TEST_F(LookupHistoryTest, SecondNameOfOneFileGetsAnAliasWithoutAnInspection) 
   EXPECT_TRUE(co_await history_.record_lookup(kUninspectableThread, name_, file));
   record_request(FUSE_GETATTR);
   EXPECT_FALSE(co_await history_.record_lookup(kUninspectableThread, {kRootNode, "link"}, file));
+}
+
+CO_TEST_F(LookupHistoryTest, FillReplacesAnEarlierLookupOnlyAfterItHasReturned) {
+  const KernelNodeId id =
+      nodes_.add_lookup(name_, {.inode = InodeId(21), .type = FileType::kDirectory});
+  for (const bool has_returned : {false, true}) {
+    co_await look_up_directory(name_, 20);
+    fills_.begin_fill(id, &name_, /*has_attribute_timeout=*/false);
+    fills_.end_fill(has_returned);
+    const auto lookups = history_.take_lookups(kUninspectableThread, {&name_});
+    EXPECT_EQ(lookups ? lookups->resolve_name(name_).directory : std::nullopt,
+              has_returned ? std::optional(InodeId(21)) : std::nullopt);
+  }
+  co_await look_up_directory(name_, 22);
+  EXPECT_EQ(history_.take_lookups(kUninspectableThread, {&name_})->find_inode(name_), InodeId(22));
+}
+
+TEST_F(LookupHistoryTest, MissIsRepeatedOnlyWithoutAnAttributeTimeout) {
+  history_.record_miss(kUninspectableThread, name_);
+  record_request(FUSE_GETATTR);
+  history_.record_miss(kUninspectableThread, name_);
+  record_request(FUSE_LOOKUP);
+  EXPECT_TRUE(history_.repeats_miss(kUninspectableThread, name_));
+  fills_.begin_fill(kRootNode, nullptr, /*has_attribute_timeout=*/true);
+  fills_.end_fill(/*has_returned=*/true);
+  fills_.record_invalidation(kRootNode);
+  record_request(FUSE_LOOKUP);
+  EXPECT_FALSE(history_.repeats_miss(kUninspectableThread, name_));
 }
 
 }  // namespace

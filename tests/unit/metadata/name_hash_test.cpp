@@ -46,7 +46,8 @@ TEST(Bucket, CollidingNamesKeepTheirCookies) {
 
 TEST(SplitPoints, NamesWithOneStemSpreadOverAllPartitions) {
   const auto hash_name = [](int index) {
-    return compute_name_hash(kNameKey, fmt::format("render.tmp{}", index));
+    return compute_name_hash(kNameKey, NameHashVersion::kCaseFolded,
+                             fmt::format("render.tmp{}", index));
   };
   std::vector<NameHash> samples;
   samples.reserve(2000);
@@ -64,7 +65,8 @@ TEST(SplitPoints, FewUniformSamplesGiveEqualRanges) {
   std::vector<NameHash> samples;
   samples.reserve(512);
   for (int index = 0; index < 512; ++index) {
-    samples.push_back(compute_name_hash(kNameKey, fmt::format("frame{}.exr", index)));
+    samples.push_back(compute_name_hash(kNameKey, NameHashVersion::kCaseFolded,
+                                        fmt::format("frame{}.exr", index)));
   }
   const std::vector<NameHash> points = choose_split_points(samples, NameHash(), kNameHashEnd, 63);
   ASSERT_EQ(points.size(), 63);

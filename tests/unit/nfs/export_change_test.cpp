@@ -8,19 +8,9 @@
 namespace reelfs::nfs {
 namespace {
 
-class NfsExportChange : public NfsExportFixture, public testing::WithParamInterface<HandleVersion> {
- protected:
-  NfsExportChange() { handle_version_ = GetParam(); }
-};
+using NfsExportChange = NfsExportFixture;
 
-INSTANTIATE_TEST_SUITE_P(, NfsExportChange,
-                         testing::Values(HandleVersion::kPerExport, HandleVersion::kPerInode),
-                         [](const auto& test) {
-                           return test.param == HandleVersion::kPerExport ? "PerExport"
-                                                                          : "PerInode";
-                         });
-
-TEST_P(NfsExportChange, SecondPathOfARenamedDirectoryRestrictsIt) {
+TEST_F(NfsExportChange, SecondPathOfARenamedDirectoryRestrictsIt) {
   rename_natively({kRootInode, "show"}, {kRootInode, "archive"});
   set_export("/archive", /*is_read_only=*/true);
   EXPECT_EQ(create_file(look_up_handle("archive")), NfsStatus::kReadOnly);
@@ -31,7 +21,7 @@ TEST_P(NfsExportChange, SecondPathOfARenamedDirectoryRestrictsIt) {
   EXPECT_EQ(create_file(look_up_handle("archive")), NfsStatus::kReadOnly);
 }
 
-TEST_P(NfsExportChange, NewInnerExportAppliesToEarlierDirectoryHandles) {
+TEST_F(NfsExportChange, NewInnerExportAppliesToEarlierDirectoryHandles) {
   native_.create_file(shot_, "frame");
   const std::string final_handle = look_up_handle("show", "final");
   const std::string shot = look_up_handle("show", "final", "shot");
@@ -47,7 +37,7 @@ TEST_P(NfsExportChange, NewInnerExportAppliesToEarlierDirectoryHandles) {
 }
 
 // Linux keeps the handle from a lookup without an open, and has a separate size for each handle.
-TEST_P(NfsExportChange, FileHandleDependsOnlyOnTheDirectoryHandle) {
+TEST_F(NfsExportChange, FileHandleDependsOnlyOnTheDirectoryHandle) {
   native_.create_file(shot_, "frame");
   const InodeId other = native_.create_directory(kRootInode, "other");
   set_export("/other", /*is_read_only=*/false);
@@ -63,7 +53,7 @@ TEST_P(NfsExportChange, FileHandleDependsOnlyOnTheDirectoryHandle) {
 }
 
 // Linux has one inode, with its own cache and open count, for each handle.
-TEST_P(NfsExportChange, FileKeepsItsHandleWhileItsRulesAreEqual) {
+TEST_F(NfsExportChange, FileKeepsItsHandleWhileItsRulesAreEqual) {
   const std::string outer_shot = look_up_handle("show", "final", "shot");
   const std::string outer_frame = open_frame(outer_shot).handle;
   set_export("/show/final", /*is_read_only=*/false);
@@ -74,6 +64,7 @@ TEST_P(NfsExportChange, FileKeepsItsHandleWhileItsRulesAreEqual) {
                 .status,
             NfsStatus::kOk);
 
+  farm_.close_file(open_frame(outer_shot));
   const std::string inner_shot = look_up_handle("show", "final", "shot");
   const std::string inner_frame = open_frame(inner_shot).handle;
   remove_export("/show/final");
@@ -83,7 +74,7 @@ TEST_P(NfsExportChange, FileKeepsItsHandleWhileItsRulesAreEqual) {
   EXPECT_EQ(open_frame(inner_shot).handle, inner_frame);
 }
 
-TEST_P(NfsExportChange, LaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport) {
+TEST_F(NfsExportChange, LaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport) {
   const std::string shot = look_up_handle("show", "final", "shot");
   set_export("/show/final", /*is_read_only=*/false);
   const std::string frame = open_frame(shot).handle;
@@ -95,7 +86,7 @@ TEST_P(NfsExportChange, LaterFileOfAnEarlierDirectoryHandleFollowsThePresentExpo
     EXPECT_EQ(write_file(handle), NfsStatus::kReadOnly);
 }
 
-TEST_P(NfsExportChange, OpenFileKeepsItsHandleAfterASecondChangeOfItsExport) {
+TEST_F(NfsExportChange, OpenFileKeepsItsHandleAfterASecondChangeOfItsExport) {
   const std::string shot = look_up_handle("show", "final", "shot");
   set_export("/show/final", /*is_read_only=*/false);
   const std::string frame = open_frame(shot).handle;
@@ -115,7 +106,7 @@ TEST_P(NfsExportChange, OpenFileKeepsItsHandleAfterASecondChangeOfItsExport) {
   check_handle();
 }
 
-TEST_P(NfsExportChange, OpenFileKeepsItsHandleWhileBothExportsAreWritable) {
+TEST_F(NfsExportChange, OpenFileKeepsItsHandleWhileBothExportsAreWritable) {
   const std::string shot = look_up_handle("show", "final", "shot");
   const std::string frame = open_frame(shot).handle;
   set_squashing_export("/show/final");
@@ -124,7 +115,7 @@ TEST_P(NfsExportChange, OpenFileKeepsItsHandleWhileBothExportsAreWritable) {
   EXPECT_EQ(write_file(look_up_frame(shot)), NfsStatus::kReadOnly);
 }
 
-TEST_P(NfsExportChange, FileCanBeLinkedInsideANewExportWithOtherRules) {
+TEST_F(NfsExportChange, FileCanBeLinkedInsideANewExportWithOtherRules) {
   const std::string shot = look_up_handle("show", "final", "shot");
   const std::string frame = open_frame(shot).handle;
   set_group_resolving_export("/show/final");
@@ -133,7 +124,7 @@ TEST_P(NfsExportChange, FileCanBeLinkedInsideANewExportWithOtherRules) {
   EXPECT_EQ(reply.status, NfsStatus::kOk);
 }
 
-TEST_P(NfsExportChange, OpenFileKeepsItsHandleAfterItReturnsToAnExportWithOtherRules) {
+TEST_F(NfsExportChange, OpenFileKeepsItsHandleAfterItReturnsToAnExportWithOtherRules) {
   const std::string shot = look_up_handle("show", "final", "shot");
   set_group_resolving_export("/show/final");
   const std::string frame = open_frame(shot).handle;
@@ -180,7 +171,7 @@ TEST_F(NfsUpgradeTest, EarlierFileFollowsItsPresentExportFromItsNextRename) {
             NfsStatus::kReadOnly);
 }
 
-TEST_P(NfsExportChange, SnapshotCanBeExported) {
+TEST_F(NfsExportChange, SnapshotCanBeExported) {
   native_.create_file(shot_, "frame");
   ASSERT_TRUE(
       is_ok(simulator_.run_task(admin::create_snapshot(cluster_.get_admin_connection(), "daily"))));
@@ -204,7 +195,7 @@ TEST_P(NfsExportChange, SnapshotCanBeExported) {
       ErrorCode::kInvalidArgument));
 }
 
-TEST_P(NfsExportChange, ExportOfADeletedSnapshotDoesNotServeALaterOneWithItsTag) {
+TEST_F(NfsExportChange, ExportOfADeletedSnapshotDoesNotServeALaterOneWithItsTag) {
   admin::ClusterConnection& connection = cluster_.get_admin_connection();
   const auto create_snapshot = [&] {
     EXPECT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(connection, "daily"))));
@@ -220,17 +211,20 @@ TEST_P(NfsExportChange, ExportOfADeletedSnapshotDoesNotServeALaterOneWithItsTag)
             NfsStatus::kStale);
 }
 
-TEST_P(NfsExportChange, OpenDoesNotGetTheHandleOfAnOpenThroughAnotherExport) {
+TEST_F(NfsExportChange, OpenDoesNotGetTheHandleOfAnOpenThroughAnotherExport) {
   const InodeId ingest = native_.create_directory(kRootInode, "ingest");
   set_export("/ingest", /*is_read_only=*/false);
-  open_frame(look_up_handle("ingest"));
+  const auto reading = farm_.run_compound(PutHandleOperation{look_up_handle("ingest")},
+                                          NfsClient::make_open("frame", kNfsShareRead));
+  ASSERT_EQ(reading.status, NfsStatus::kOk);
   rename_natively({ingest, "frame"}, {show_, "frame"});
   const std::string frame = open_frame(look_up_handle("show")).handle;
+  EXPECT_EQ(frame, look_up_handle("show", "frame"));
   remove_export("/ingest");
   EXPECT_EQ(write_file(frame), NfsStatus::kOk);
 }
 
-TEST_P(NfsExportChange, ExportOfAReplacedSnapshotMovesToTheNewOne) {
+TEST_F(NfsExportChange, ExportOfAReplacedSnapshotMovesToTheNewOne) {
   admin::ClusterConnection& connection = cluster_.get_admin_connection();
   for (int round = 0; round < 4; ++round) {
     ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(connection, "daily"))));
@@ -243,7 +237,7 @@ TEST_P(NfsExportChange, ExportOfAReplacedSnapshotMovesToTheNewOne) {
   }
 }
 
-TEST_P(NfsExportChange, NewInnerExportAppliesToEarlierFileHandles) {
+TEST_F(NfsExportChange, NewInnerExportAppliesToEarlierFileHandles) {
   for (const char* name : {"frame", "draft"}) native_.create_file(shot_, name);
   const std::string frame = look_up_handle("show", "final", "shot", "frame");
   const std::string draft = look_up_handle("show", "final", "shot", "draft");
@@ -253,7 +247,7 @@ TEST_P(NfsExportChange, NewInnerExportAppliesToEarlierFileHandles) {
   EXPECT_EQ(write_file(draft), NfsStatus::kOk);
 }
 
-TEST_P(NfsExportChange, KnownIssueRenamedInnerExportKeepsItsPath) {
+TEST_F(NfsExportChange, KnownIssueRenamedInnerExportKeepsItsPath) {
   set_export("/show/final", /*is_read_only=*/true);
   rename_natively({show_, "final"}, {show_, "approved"});
   const NfsStatus status =
@@ -263,7 +257,7 @@ TEST_P(NfsExportChange, KnownIssueRenamedInnerExportKeepsItsPath) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, NfsStatus::kOk), "status");
 }
 
-TEST_P(NfsExportChange, OuterExportCoversTheHandlesOfARemovedInnerExport) {
+TEST_F(NfsExportChange, OuterExportCoversTheHandlesOfARemovedInnerExport) {
   native_.create_file(shot_, "frame");
   set_export("/show/final", /*is_read_only=*/false);
   const std::string shot = look_up_handle("show", "final", "shot");
@@ -275,7 +269,7 @@ TEST_P(NfsExportChange, OuterExportCoversTheHandlesOfARemovedInnerExport) {
   EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly);
 }
 
-TEST_P(NfsExportChange, DirectoryIsStaleWhileItIsOutsideTheExport) {
+TEST_F(NfsExportChange, DirectoryIsStaleWhileItIsOutsideTheExport) {
   const std::string shot = look_up_handle("show", "final", "shot");
   ASSERT_EQ(create_file(shot), NfsStatus::kOk);
   rename_natively({show_, "final"}, {kRootInode, "internal"});
@@ -287,7 +281,28 @@ TEST_P(NfsExportChange, DirectoryIsStaleWhileItIsOutsideTheExport) {
   EXPECT_EQ(farm_.run_compound(put_shot, RemoveOperation{"cut"}).status, NfsStatus::kOk);
 }
 
-TEST_P(NfsExportChange, FileIsStaleWhileItIsOutsideTheExport) {
+TEST_F(NfsExportChange, CachedExportOfADirectoryFollowsItsMoves) {
+  const InodeId sequence = native_.create_directory(show_, "sequence");
+  native_.create_directory(sequence, "take");
+  set_export("/show/final", /*is_read_only=*/true);
+  const std::string take = look_up_handle("show", "sequence", "take");
+  const auto move_cached_directory = [&](InodeId source, InodeId destination) {
+    auto& hooks = simulator_.get_hooks();
+    const uint64_t hit_count = hooks.get_coverage_count("export_cache.hit");
+    for (int attempt = 0; attempt < 20; ++attempt) {
+      create_file(take);
+      simulator_.run_for(200ms);
+    }
+    EXPECT_GT(hooks.get_coverage_count("export_cache.hit"), hit_count);
+    rename_natively({source, "sequence"}, {destination, "sequence"});
+    return create_file(take);
+  };
+  EXPECT_EQ(move_cached_directory(show_, shot_), NfsStatus::kReadOnly);
+  EXPECT_EQ(move_cached_directory(shot_, show_), NfsStatus::kOk);
+  EXPECT_EQ(move_cached_directory(show_, kRootInode), NfsStatus::kStale);
+}
+
+TEST_F(NfsExportChange, FileIsStaleWhileItIsOutsideTheExport) {
   native_.create_file(show_, "frame");
   const std::string frame = look_up_handle("show", "frame");
   rename_natively({show_, "frame"}, {kRootInode, "frame"});
@@ -296,7 +311,7 @@ TEST_P(NfsExportChange, FileIsStaleWhileItIsOutsideTheExport) {
   EXPECT_EQ(write_file(frame), NfsStatus::kOk);
 }
 
-TEST_P(NfsExportChange, OpenFileStaysWritableAfterAMoveAndAChangeOfItsFormerExport) {
+TEST_F(NfsExportChange, OpenFileStaysWritableAfterAMoveAndAChangeOfItsFormerExport) {
   const InodeId other = native_.create_directory(kRootInode, "other");
   set_export("/other", /*is_read_only=*/false);
   const OpenedFile frame = open_frame(look_up_handle("show", "final", "shot"));
@@ -312,7 +327,7 @@ TEST_P(NfsExportChange, OpenFileStaysWritableAfterAMoveAndAChangeOfItsFormerExpo
       NfsStatus::kReadOnly);
 }
 
-TEST_P(NfsExportChange, OpenFileStaysWritableAfterItLeavesItsWritableExport) {
+TEST_F(NfsExportChange, OpenFileStaysWritableAfterItLeavesItsWritableExport) {
   set_export("/show/final", /*is_read_only=*/true);
   const OpenedFile frame = open_frame(look_up_handle("show"));
   const PutHandleOperation put_frame{frame.handle};
@@ -328,7 +343,7 @@ TEST_P(NfsExportChange, OpenFileStaysWritableAfterItLeavesItsWritableExport) {
   EXPECT_EQ(farm_.run_compound(put_frame, reopen).status, NfsStatus::kStale);
 }
 
-TEST_P(NfsExportChange, PresentExportAppliesDuringRenamesInsideIt) {
+TEST_F(NfsExportChange, PresentExportAppliesDuringRenamesInsideIt) {
   native_.create_file(shot_, "frame");
   const std::string frame = look_up_handle("show", "final", "shot", "frame");
   for (const bool is_read_only : {true, false}) {
@@ -341,7 +356,7 @@ TEST_P(NfsExportChange, PresentExportAppliesDuringRenamesInsideIt) {
   }
 }
 
-TEST_P(NfsExportChange, OnlyAnOpenForWritingAllowsChangesInANewReadOnlyExport) {
+TEST_F(NfsExportChange, OnlyAnOpenForWritingAllowsChangesInANewReadOnlyExport) {
   farm_.minor_version = kExtendedMinorVersion;
   const OpenedFile frame = open_frame(look_up_handle("show", "final", "shot"));
   const PutHandleOperation put_frame{frame.handle};
@@ -361,7 +376,7 @@ TEST_P(NfsExportChange, OnlyAnOpenForWritingAllowsChangesInANewReadOnlyExport) {
   EXPECT_EQ(farm_.run_compound(put_frame, set_mode).status, NfsStatus::kReadOnly);
 }
 
-TEST_P(NfsExportChange, OpenFileKeepsItsPresentExportAfterItsDirectoryIsRemoved) {
+TEST_F(NfsExportChange, OpenFileKeepsItsPresentExportAfterItsDirectoryIsRemoved) {
   const std::string frame = open_frame(look_up_handle("show", "final", "shot")).handle;
   set_export("/show/final", /*is_read_only=*/false);
   remove_export("/show");
@@ -372,7 +387,7 @@ TEST_P(NfsExportChange, OpenFileKeepsItsPresentExportAfterItsDirectoryIsRemoved)
   EXPECT_EQ(write_file(frame), NfsStatus::kOk);
 }
 
-TEST_P(NfsExportChange, ReadOnlyExportReportsAnExistingName) {
+TEST_F(NfsExportChange, ReadOnlyExportReportsAnExistingName) {
   const std::string final = look_up_handle("show", "final");
   const std::string frame = open_frame(final).handle;
   ASSERT_EQ(link_file(frame, final), NfsStatus::kOk);
@@ -388,13 +403,13 @@ TEST_P(NfsExportChange, ReadOnlyExportReportsAnExistingName) {
   EXPECT_EQ(create_directory("shot"), NfsStatus::kStale);
 }
 
-TEST_P(NfsExportChange, FileCannotBeLinkedOutOfANewInnerExport) {
+TEST_F(NfsExportChange, FileCannotBeLinkedOutOfANewInnerExport) {
   const OpenedFile frame = open_frame(look_up_handle("show", "final", "shot"));
   set_export("/show/final", /*is_read_only=*/true);
   EXPECT_EQ(link_file(frame.handle, look_up_handle("show")), NfsStatus::kCrossDevice);
 }
 
-TEST_P(NfsExportChange, FileWithLinksInTwoDirectoriesCanBeLinkedInsideANewExport) {
+TEST_F(NfsExportChange, FileWithLinksInTwoDirectoriesCanBeLinkedInsideANewExport) {
   const std::string shot = look_up_handle("show", "final", "shot");
   const std::string frame = open_frame(shot).handle;
   ASSERT_EQ(link_file(frame, look_up_handle("show")), NfsStatus::kOk);
@@ -402,7 +417,7 @@ TEST_P(NfsExportChange, FileWithLinksInTwoDirectoriesCanBeLinkedInsideANewExport
   EXPECT_EQ(link_file(frame, shot), NfsStatus::kOk);
 }
 
-TEST_P(NfsExportChange, FileStaysAccessibleIfOnlyOneOfItsLinksLeavesTheExport) {
+TEST_F(NfsExportChange, FileStaysAccessibleIfOnlyOneOfItsLinksLeavesTheExport) {
   native_.create_file(show_, "frame");
   const std::string frame = look_up_handle("show", "frame");
   ASSERT_EQ(link_file(frame, look_up_handle("show")), NfsStatus::kOk);
@@ -412,14 +427,14 @@ TEST_P(NfsExportChange, FileStaysAccessibleIfOnlyOneOfItsLinksLeavesTheExport) {
   EXPECT_EQ(write_file(frame), NfsStatus::kOk);
 }
 
-TEST_P(NfsExportChange, NewInnerExportAppliesToAFileWithLinksInTwoDirectories) {
+TEST_F(NfsExportChange, NewInnerExportAppliesToAFileWithLinksInTwoDirectories) {
   const std::string frame = open_frame(look_up_handle("show", "final", "shot")).handle;
   ASSERT_EQ(link_file(frame, look_up_handle("show", "final")), NfsStatus::kOk);
   set_export("/show/final", /*is_read_only=*/true);
   EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly);
 }
 
-TEST_P(NfsExportChange, DirectoryHasOnlyTheRulesOfItsPresentExport) {
+TEST_F(NfsExportChange, DirectoryHasOnlyTheRulesOfItsPresentExport) {
   const std::string shot = look_up_handle("show", "final", "shot");
   set_export("/show/final", /*is_read_only=*/false);
   set_export("/show", /*is_read_only=*/true);
@@ -428,7 +443,7 @@ TEST_P(NfsExportChange, DirectoryHasOnlyTheRulesOfItsPresentExport) {
   EXPECT_EQ(create_file(shot), NfsStatus::kOk);
 }
 
-TEST_P(NfsExportChange, OneWritableLinkAmongManySuffices) {
+TEST_F(NfsExportChange, OneWritableLinkAmongManySuffices) {
   const InodeId inode = native_.create_file(shot_, "frame");
   const std::string frame = look_up_handle("show", "final", "shot", "frame");
   set_export("/show/final", /*is_read_only=*/true);
@@ -446,7 +461,7 @@ TEST_P(NfsExportChange, OneWritableLinkAmongManySuffices) {
   EXPECT_EQ(write_file(frame), NfsStatus::kStale);
 }
 
-TEST_P(NfsExportChange, RightsOfTwoExportsAreNotCombined) {
+TEST_F(NfsExportChange, RightsOfTwoExportsAreNotCombined) {
   const InodeId inode = native_.create_file(show_, "frame");
   ASSERT_TRUE(is_ok(native_.run_task(session_.link_inode({}, inode, {shot_, "frame"}))));
   ASSERT_TRUE(
@@ -455,10 +470,11 @@ TEST_P(NfsExportChange, RightsOfTwoExportsAreNotCombined) {
   set_export("/show", /*is_read_only=*/true);
   set_squashing_export("/show/final");
   EXPECT_EQ(farm_.run_compound(PutHandleOperation{frame}, ReadOperation()).status, NfsStatus::kOk);
-  EXPECT_EQ(write_file(frame), NfsStatus::kAccessDenied);
+  EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly);
+  EXPECT_EQ(write_file(look_up_handle("show", "final", "shot", "frame")), NfsStatus::kAccessDenied);
 }
 
-TEST_P(NfsExportChange, SymbolicLinkIsStaleWhileItIsOutsideTheExport) {
+TEST_F(NfsExportChange, SymbolicLinkIsStaleWhileItIsOutsideTheExport) {
   ASSERT_TRUE(is_ok(native_.run_task(session_.create_entry(
       {.entry = {show_, "latest"}, .type = FileType::kSymlink, .symlink_target = "final"}))));
   const std::string latest = look_up_handle("show", "latest");
@@ -471,7 +487,7 @@ TEST_P(NfsExportChange, SymbolicLinkIsStaleWhileItIsOutsideTheExport) {
 }
 
 // Linux checks its last ACCESS result before it sends the change of an attribute.
-TEST_P(NfsExportChange, OpenFileKeepsItsRightsInAMoreRestrictedExport) {
+TEST_F(NfsExportChange, OpenFileKeepsItsRightsInAMoreRestrictedExport) {
   const OpenedFile frame = open_frame(look_up_handle("show"));
   const PutHandleOperation put_frame{frame.handle};
   rename_natively({show_, "frame"}, {shot_, "frame"});
@@ -492,7 +508,7 @@ TEST_P(NfsExportChange, OpenFileKeepsItsRightsInAMoreRestrictedExport) {
   EXPECT_EQ(farm_.run_compound(put_frame, set_mode).status, NfsStatus::kNotPermitted);
 }
 
-TEST_P(NfsExportChange, OpenFileOutsideTheExportFollowsTheExportOfItsOpenOnEveryNode) {
+TEST_F(NfsExportChange, OpenFileOutsideTheExportFollowsTheExportOfItsOpenOnEveryNode) {
   const std::string show = look_up_handle("show");
   const OpenedFile frame = open_frame(show);
   set_export("/show/final", /*is_read_only=*/false);
@@ -510,7 +526,7 @@ TEST_P(NfsExportChange, OpenFileOutsideTheExportFollowsTheExportOfItsOpenOnEvery
   farm_.close_file(frame);
 }
 
-TEST_P(NfsExportChange, PseudoDirectoriesStillLeadToAnExportAfterTheirParentIsExported) {
+TEST_F(NfsExportChange, PseudoDirectoriesStillLeadToAnExportAfterTheirParentIsExported) {
   set_export("/show/final", /*is_read_only=*/false);
   remove_export("/show");
   const std::string root = look_up_handle();
@@ -526,7 +542,7 @@ TEST_P(NfsExportChange, PseudoDirectoriesStillLeadToAnExportAfterTheirParentIsEx
 }
 
 // Linux keeps the result of ACCESS until the change attribute rises.
-TEST_P(NfsExportChange, ChangeAttributeRisesWithAChangeOfTheExports) {
+TEST_F(NfsExportChange, ChangeAttributeRisesWithAChangeOfTheExports) {
   const std::string show = look_up_handle("show");
   const auto read_change_attribute = [&] {
     return std::string(
@@ -541,7 +557,7 @@ TEST_P(NfsExportChange, ChangeAttributeRisesWithAChangeOfTheExports) {
   EXPECT_GT(read_change_attribute(), before);
 }
 
-TEST_P(NfsExportChange, RestartedNodeDoesNotServeAnExportThatWasRemovedMeanwhile) {
+TEST_F(NfsExportChange, RestartedNodeDoesNotServeAnExportThatWasRemovedMeanwhile) {
   native_.create_file(show_, "frame");
   const std::string show = look_up_handle("show");
   const auto removal = farm_.make_call(PutHandleOperation{show}, RemoveOperation{"frame"});

@@ -75,10 +75,12 @@ TEST(NfsCall, OtherCallsGetTheRpcErrors) {
 TEST(NfsAttributes, EverySupportedAttributeHasAValue) {
   std::string output;
   XdrEncoder encoder(output);
-  encode_attributes(encoder, ~kWriteOnlyAttributes, {ClusterMap(), {}, Attributes()});
+  encode_attributes(encoder, ~kWriteOnlyAttributes,
+                    {ClusterMap{.feature_version = kNewestFeatureVersion}, {}, Attributes()});
   XdrDecoder decoder(output);
-  EXPECT_EQ(decoder.read_value<AttributeList>().attributes,
-            get_supported_attributes(kNfsMinorVersion) & ~kWriteOnlyAttributes);
+  EXPECT_EQ(
+      decoder.read_value<AttributeList>().attributes,
+      get_supported_attributes(kNfsMinorVersion, kNewestFeatureVersion) & ~kWriteOnlyAttributes);
   EXPECT_TRUE(decoder.is_valid() && decoder.get_remaining_input().empty());
 }
 
@@ -86,10 +88,14 @@ TEST(NfsAttributes, InvalidChangesGetTheProtocolsErrors) {
   const auto get_failure = [](Attribute attribute, const std::string& values) {
     return find_nfs_status(decode_attribute_changes({{attribute}, values}).error());
   };
-  constexpr auto kAcl = static_cast<Attribute>(12);
-  EXPECT_EQ(get_failure(kAcl, ""), NfsStatus::kAttributeNotSupported);
+  constexpr auto kArchive = static_cast<Attribute>(14);
+  EXPECT_EQ(get_failure(kArchive, ""), NfsStatus::kAttributeNotSupported);
   EXPECT_EQ(get_failure(Attribute::kType, encode_xdr(1U)), NfsStatus::kInvalidArgument);
-  EXPECT_EQ(get_failure(Attribute::kOwner, encode_xdr("root@domain"sv)), NfsStatus::kBadOwner);
+  EXPECT_EQ(get_failure(Attribute::kOwner, encode_xdr(std::string(1025, 'x'))),
+            NfsStatus::kBadOwner);
+  EXPECT_EQ(get_failure(Attribute::kAcl, encode_xdr(1U)), NfsStatus::kBadXdr);
+  EXPECT_EQ(get_failure(Attribute::kModeAndUmask, encode_xdr(0666U, 01022U)),
+            NfsStatus::kInvalidArgument);
   EXPECT_EQ(get_failure(Attribute::kMode, encode_xdr(1U, 2U)), NfsStatus::kBadXdr);
   EXPECT_EQ(get_failure(Attribute::kSetAccessTime, encode_xdr(true, Timestamp{0, 1'000'000'000})),
             NfsStatus::kInvalidArgument);

@@ -10,6 +10,8 @@ std::string get_test_address(NodeId node) { return fmt::format("node{}:7000", no
 std::unique_ptr<SegmentedLog> open_test_log(Process& process) {
   auto log = SegmentedLog::open_log(process, {.segment_bytes = uint64_t{16} << 10,
                                               .retained_segment_count = 3,
+                                              .copy_limit_bytes = size_t{128} << 10,
+                                              .overdue_margin_bytes = uint64_t{512} << 10,
                                               .reserve_bytes = uint64_t{64} << 10});
   REELFS_CHECK(log.has_value(), "{}", describe_error(log.error()));
   (*log)->start_maintenance();
@@ -59,6 +61,16 @@ std::optional<size_t> HostCluster::find_leader(ShardId shard) {
     if (!leader || get_status(node, shard).term > get_status(*leader, shard).term) leader = node;
   }
   return leader;
+}
+
+uint64_t HostCluster::measure_log_bytes(size_t node) {
+  SimulatedDisk& disk = get_machine(node).get_data_disk();
+  uint64_t byte_count = 0;
+  for (const std::string& path : disk.list_file_paths()) {
+    if (path.starts_with("raft/segment-"))
+      byte_count += disk.open_file(path, OpenMode::kExisting).value()->get_size().value();
+  }
+  return byte_count;
 }
 
 std::string HostCluster::get_violation() const {

@@ -46,6 +46,8 @@ class HostCluster {
   }
   // Returns the node whose state machine leads the highest term.
   std::optional<size_t> find_leader(ShardId shard);
+  // The total size of the node's segment files.
+  uint64_t measure_log_bytes(size_t node);
   // The first violated safety property, or empty.
   [[nodiscard]] std::string get_violation() const;
 

@@ -351,6 +351,25 @@ TEST_F(HostTest, LogIsNotCompactedDuringASnapshotTransferOfSevenMinutes) {
   EXPECT_EQ(cluster_.get_coverage_count("raft.install_snapshot"), 1);
 }
 
+TEST_F(HostTest, SnapshotTransferContinuesAfterPausesOfItsRecipient) {
+  cluster_.get_machine(2).kill_process();
+  outgrow_log();
+  cluster_.find_replica(0, kShard)->set_snapshot_chunk_delay(1s);
+  cluster_.start_node(2);
+  for (int round = 0; round < 6; ++round) {
+    run_for(4s);
+    if (cluster_.get_coverage_count("raft.install_snapshot") > 0) break;
+    cluster_.get_machine(2).get_process()->set_paused(true);
+    for (int index = 0; index < 30; ++index) {
+      cluster_.propose_payload(0, kShard, std::string(round == 0 ? 3000 : 10, 'x'));
+      run_for(100ms);
+    }
+    cluster_.get_machine(2).get_process()->set_paused(false);
+  }
+  EXPECT_TRUE(cluster_.has_converged(kShard));
+  EXPECT_EQ(cluster_.get_coverage_count("raft.install_snapshot"), 1);
+}
+
 TEST_F(HostTest, HungRecipientsDoNotDelaySnapshotTransfersToOthers) {
   const std::vector shards = {ShardId(1), ShardId(2), ShardId(3)};
   for (const ShardId shard : shards) cluster_.bootstrap_group(shard, {0, 1, 2, 3, 4});

@@ -128,6 +128,7 @@ void ListStateMachine::on_leadership_gained(Term term) {
 }
 
 void ListStateMachine::on_commit(LogIndex index) {
+  was_congested_ = group_.is_congested();
   history_.acknowledged_term = std::max(history_.acknowledged_term, leadership_term_);
   while (!proposals_.empty() && proposals_.begin()->first <= index) {
     if (!history_.acknowledged_payloads.insert(proposals_.extract(proposals_.begin())).inserted) {

@@ -43,6 +43,8 @@ class ListStateMachine final : public StateMachine {
   void set_snapshot_chunk_delay(Duration delay) { snapshot_chunk_delay_ = delay; }
   void set_apply_interval(Duration interval) { apply_interval_ = interval; }
   void set_apply_blocked(bool is_blocked) { is_apply_blocked_ = is_blocked; }
+  // What a proposer that waits for admission would know.
+  [[nodiscard]] bool was_congested_at_last_commit() const { return was_congested_; }
   // Requires get_group().is_leader().
   LogIndex propose_payload(std::string payload);
   // Reports a violation if the leader confirms a read that misses an acknowledged entry.
@@ -75,6 +77,7 @@ class ListStateMachine final : public StateMachine {
   Term leadership_term_;
   std::map<LogIndex, std::string> proposals_;
   bool is_apply_blocked_ = false;
+  bool was_congested_ = false;
   Duration apply_interval_{};
   TimePoint next_apply_time_ = TimePoint::min();
   Duration snapshot_chunk_delay_ = 500us;

@@ -20,17 +20,20 @@ TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
       320, 321, 322, 323, 324, 325, 326, 327,  // Content
       330, 331,                                // Locks
       340, 341, 342, 343, 344, 345, 348, 349,  // Sessions
-      353, 354, 360, 365, 370};                // Leases
+      380, 353, 354, 360, 365, 370, 391};      // Leases
   std::set<uint16_t> administrator_methods = client_methods;
   administrator_methods.insert(
       {100,  1101, 114,  120,  160,         // Leaders, the cluster map, status and activity
        1121, 1122, 1123, 1126, 124,  127,   // Shard status, rows and digests
+       1395, 1396, 1397,                    // Summaries of rows
        205,  206,  223,  228,  1290, 1293,  // Chunk verification, usage and audits
        217,                                 // Corrupt blocks
        685,  1682, 1683, 1684,              // Empty restarts, and the repairs of a recovery
        1111, 1112, 1150, 1151, 125,  1170,  // Membership, forced recovery and command ids
        1342, 1453, 1490, 1491, 1492, 1493,  // Evicting and listing sessions
        1562, 1563, 1564,                    // Snapshots, and the announcement of a recovery
+       1731, 1733, 1734, 1735, 1736,        // Usage and quotas
+       1760, 1761, 1762,                    // The trash
        1130, 1530});                        // Revocations and exports
   EXPECT_EQ(list_allowed_methods(PeerRole::kClient), client_methods);
   EXPECT_THAT(list_allowed_methods(PeerRole::kAdministrator),
@@ -362,6 +365,7 @@ TEST_F(AccessControlTest, ClientCannotUseAnotherSession) {
         EXPECT_EQ(get_error_code(other.send_raw(request)), ErrorCode::kUnauthenticated);
       };
       expect_refusal(CloseSessionRequest{session});
+      expect_refusal(AdoptSessionRequest{session});
       expect_refusal(KeepAliveRequest{session});
       expect_refusal(OpenRequest{session, {}, frame_});
       expect_refusal(SetLockRequest{{session, {}, SequenceNumber(1)}, frame_, {session}});
@@ -394,6 +398,25 @@ TEST_F(AccessControlTest, ClientCannotGiveUpTheLeasesOfAnotherCredential) {
   ASSERT_TRUE(is_ok(run_client(session_->create_directory({}, {show_, "new"}))));
   EXPECT_THAT(owner.send_raw(RenewLeaseRequest{holder}).value().keys,
               testing::ElementsAre(testing::Field(&LeaseKey::directory, kRootInode)));
+}
+
+TEST_F(AccessControlTest, AdoptedSessionEndsOnlyWithItsNewCertificate) {
+  RestrictedClient old_worker = start_worker("worker", "", 1);
+  RestrictedClient new_worker = start_worker("worker", "", 2);
+  const SessionId session = old_worker.session->get_id();
+  const RequestCapabilities capabilities{
+      old_worker.session->get_client().get_capabilities().find_session(session)};
+  const AdoptSessionRequest adoption{session, capabilities};
+  EXPECT_EQ(get_error_code(start_worker("worker").send_raw(adoption)), ErrorCode::kUnauthenticated);
+  ASSERT_TRUE(is_ok(new_worker.send_raw(adoption)));
+
+  revoke_credential({"worker", 1});
+  simulator_.run_for(4s);
+  EXPECT_TRUE(is_ok(new_worker.send_raw(adoption)));
+  revoke_credential({"worker", 2});
+  simulator_.run_for(4s);
+  EXPECT_EQ(get_error_code(start_worker("worker", "", 3).send_raw(adoption)),
+            ErrorCode::kSessionExpired);
 }
 
 TEST_F(AccessControlTest, RevocationEndsConnectionsAndSessionsAndSparesARenewedCertificate) {

@@ -1,10 +1,13 @@
 // Large files end up as stripes, however they were written.
+#include <gtest/gtest-spi.h>
+
 #include <cmath>
 
 #include "admin/maintenance.h"
 #include "admin/recovery.h"
 #include "admin/snapshots.h"
 #include "chunk/peers.h"
+#include "metadata/file/messages.h"
 #include "support/cluster_test.h"
 
 namespace reelfs::server {
@@ -161,6 +164,16 @@ class BackgroundEncoderTest : public ClusterTest {
     EXPECT_EQ(get_coverage_count("file.block_compacted"), 1);
     return follower;
   }
+  // Compactions of the second block replace several times the size of the file.
+  NodeId compact_file_repeatedly_without_follower() {
+    constexpr size_t kSecondBlockOffset = 4 << 20;
+    const NodeId follower = write_file_and_stop_follower(9);
+    write_range(kSecondBlockOffset, kSecondBlockOffset + kFileSize);
+    force_compactions(kSecondBlockOffset, 6);
+    write_range(kFileSize, kFileSize + 1);
+    simulator_.run_for(1min);
+    return follower;
+  }
   // Overwrites single bytes from `offset` on, until `count` more compactions have run.
   void force_compactions(size_t offset, uint64_t count) {
     const uint64_t final_count = get_coverage_count("file.block_compacted") + count;
@@ -295,9 +308,16 @@ TEST_F(BackgroundEncoderTest, PowerLossAtAnyPointLosesNeitherDataNorWork) {
       for (uint32_t node = 0; node < 5; ++node) cluster_->start_node(NodeId(node));
       ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
       simulator_.run_for(10s);
+      // A power cut can separate a commit from its coverage point, so the extents decide.
+      const metadata::file::ReadLayoutRequest request{file_->get_inode(), 0, 3 * kWriteSize};
+      ShardRouter& router = cluster_->get_admin_connection().get_router();
+      const auto layout =
+          simulator_.run_task(router.call_leader(get_home_shard(request.inode), request)).value();
+      ASSERT_FALSE(layout.range.extents.empty());
+      for (const auto& extent : layout.range.extents)
+        EXPECT_NE(extent.chunk.encoding, chunk::ChunkEncoding::kReplicated) << path_;
     }
   }
-  EXPECT_GE(get_coverage_count("file.window_encoded"), file_count - 1);
   expect_intact_files();
 }
 
@@ -403,15 +423,17 @@ TEST_F(UnlabelledRewriteTest, ReplacedChunksAreLimitedByTheFileSizeAcrossLeaderC
   EXPECT_EQ(count_stored_file_versions(), 2);
 }
 
-// Compactions of the second block replace several times the size of the file.
 TEST_F(BackgroundEncoderTest, RepeatedlyCompactedFileSurvivesARecovery) {
-  constexpr size_t kSecondBlockOffset = 4 << 20;
-  const NodeId survivor = write_file_and_stop_follower(9);
-  write_range(kSecondBlockOffset, kSecondBlockOffset + kFileSize);
-  force_compactions(kSecondBlockOffset, 6);
-  write_range(kFileSize, kFileSize + 1);
-  simulator_.run_for(1min);
-  expect_intact_after_recovery(survivor);
+  expect_intact_after_recovery(compact_file_repeatedly_without_follower());
+}
+
+// The last check is expected to fail: without labels, a shard keeps only some replaced chunks.
+TEST_F(UnlabelledRewriteTest, KnownIssueRepeatedlyCompactedFileSurvivesARecoveryDuringAnUpgrade) {
+  recover_from_replica(compact_file_repeatedly_without_follower());
+  ASSERT_EQ(collect_status().map->feature_version, kFeatureVersion3);
+  const auto file = run_client(client::open_path(*session_, {}, path_)).value();
+  const Result<Bytes> data = run_client(file->read_at(0, kFileSize));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ok(data)), "is_ok(data)");
 }
 
 TEST_F(BackgroundEncoderTest, CompactedDataSurvivesARecoveryInAnAlmostFullCluster) {

@@ -43,6 +43,8 @@ TEST_F(AccessControlTest, DirectoryMoveAcrossTooManyLevelsIsRefused) {
 }
 
 TEST_F(AccessControlTest, LeasesAndTheirHoldersAreLimitedUntilTheyExpire) {
+  // The fixture's session has published, so it would remain a holder.
+  run_client(session_->get_cache().release_leases());
   RestrictedClient worker = start_worker("worker", "");
   for (uint64_t round = 0; round < 2; ++round) {
     simulator_.run_for(15s);

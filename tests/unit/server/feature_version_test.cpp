@@ -31,6 +31,18 @@ TEST_F(FeatureVersionTest, RisesOnlyWhenEveryNodeHasAnswered) {
   expect_intact_files();
 }
 
+TEST_F(FeatureVersionTest, ClientOfThePreviousReleaseDecodesTheFeatures) {
+  start_cluster(make_options(3));
+  const auto [process, old_client] = cluster_->start_client();
+  process.get_host().set_transport_version(kOldestTransportVersion);
+  client::Route route;
+  const auto features = simulator_.run_task(process.get_main_loop(),
+                                            old_client.call(route, GetClusterFeaturesRequest()));
+  // The encoding starts with the field count, and release 0.4.0 has four fields.
+  EXPECT_LE(encode_value(features.value()).front(), 4);
+  EXPECT_NE(client_->client.get_cluster_fingerprint(), 0);
+}
+
 class OldNodeTest : public ClusterTest {
  protected:
   static constexpr NodeId kOldNode{3};

@@ -497,8 +497,7 @@ TEST_F(FullDiskTest, UnfinishedUpgradeLimitsTheRateOfAFullCluster) {
   EXPECT_GT(simulator_.get_time() - start_time, 25s);
 }
 
-// The check is expected to fail, because the write limit does not apply to transfers.
-TEST_F(FullDiskTest, KnownIssueShardTransferThatDoesNotFitLeavesTheReserve) {
+TEST_F(FullDiskTest, ShardTransferThatDoesNotFitLeavesTheReserve) {
   simulation::ClusterOptions options = make_options(3);
   options.node.metadata.files.inline_limit = 64 << 10;
   start_cluster(options);
@@ -510,8 +509,7 @@ TEST_F(FullDiskTest, KnownIssueShardTransferThatDoesNotFitLeavesTheReserve) {
   disk.set_capacity(disk.get_used_bytes() + (14 << 20));
   cluster_->start_node(NodeId(2));
   simulator_.run_for(15s);
-  const auto release_count = simulator_.get_hooks().get_coverage_count("raft.log.reserve_released");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(release_count, 0), "release_count");
+  EXPECT_EQ(simulator_.get_hooks().get_coverage_count("raft.log.reserve_released"), 0);
 }
 
 TEST_F(FullDiskTest, SilentNodeThatWasFullDoesNotDelayTheError) {

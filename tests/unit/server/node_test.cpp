@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "controller/requests.h"
 #include "server/requests.h"
@@ -163,6 +164,16 @@ TEST_F(NodeTest, RestartsServesAndFailsOverWithoutTheController) {
   EXPECT_TRUE(is_ok(run_client(read_published_files())));
   EXPECT_GT(run_client(session_->call(GetUsageRequest{})).value().total_bytes, 0);
   EXPECT_FALSE(collect_status().shards.back().leader.has_value());
+}
+
+TEST_F(NodeTest, KnownIssueUsageCountsInodesWhateverTheirSize) {
+  constexpr int kFileCount = 50;
+  start_cluster(make_options(3));
+  for (int index = 0; index < kFileCount; ++index)
+    ASSERT_TRUE(is_ok(run_client(publish_file(fmt::format("/frame{}", index), 2000))));
+  simulator_.run_for(10s);
+  const uint64_t inode_count = run_client(session_->call(GetUsageRequest{})).value().inode_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(inode_count, kFileCount + 1), "inode_count");
 }
 
 TEST_F(NodeTest, SurvivesDestructionAtEveryStageOfItsStart) {

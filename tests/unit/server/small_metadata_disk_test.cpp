@@ -3,6 +3,7 @@
 
 #include "admin/snapshots.h"
 #include "runtime/wait_for_all.h"
+#include "support/acl_examples.h"
 #include "support/cluster_test.h"
 
 namespace reelfs::server {
@@ -53,6 +54,10 @@ class SmallMetadataDiskTest : public ClusterTest {
   // A worker stops at its first ENOSPC. Returns the number of those errors.
   size_t change_all_files(FileChange change) {
     return run_workers([&](Worker& worker) { return change_files(worker, change); });
+  }
+  // Like change_all_files.
+  size_t set_all_acls(const Acl& acl) {
+    return run_workers([&](Worker& worker) { return set_acls(worker, acl); });
   }
   void create_snapshot() {
     snapshots_.push_back(fmt::format("snapshot-{}", name_count_++));
@@ -129,6 +134,15 @@ class SmallMetadataDiskTest : public ClusterTest {
     co_return Status();
   }
 
+  Task<Status> set_acls(Worker& worker, Acl acl) {
+    for (const File& file : worker.files) {
+      CO_RETURN_IF_ERROR(
+          co_await session_->set_attributes({.inode = file.inode, .access_acl = acl}));
+      last_reply_time_ = simulator_.get_time();
+    }
+    co_return Status();
+  }
+
   Task<Status> change_file(File& file, FileChange change) {
     if (change == FileChange::kMode) {
       CO_RETURN_IF_ERROR(co_await session_->set_attributes({.inode = file.inode, .mode = 0600}));
@@ -174,6 +188,14 @@ TEST_F(SmallMetadataDiskTest, ModeChangesUnderASnapshotEndWithAnError) {
     change_all_files(FileChange::kMode);
   }
   EXPECT_GT(change_all_files(FileChange::kMode), 0);
+  expect_recovery_by_deletion();
+}
+
+TEST_F(SmallMetadataDiskTest, GrowingAclsEndWithAnErrorAndCanBeRemoved) {
+  start_with_small_disks(3, 3);
+  fill_cluster(2048);
+  EXPECT_GT(set_all_acls(make_large_acl(kMaximumAclEntryCount)), 0);
+  EXPECT_EQ(set_all_acls({}), 0);
   expect_recovery_by_deletion();
 }
 

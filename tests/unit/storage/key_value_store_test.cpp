@@ -75,6 +75,15 @@ TEST_P(KeyValueStoreTest, BatchAppliesOperationsInOrder) {
   EXPECT_EQ(store_->get_value("b", ReadMode::kBlocking).value(), std::nullopt);
 }
 
+TEST_P(KeyValueStoreTest, GetValuesKeepsTheOrderOfItsKeys) {
+  put_rows({{"a", "1"}, {"c", "old"}});
+  ASSERT_TRUE(is_ok(store_->flush_to_disk()));
+  reopen_store();
+  put_rows({{"c", "new"}});
+  EXPECT_EQ(store_->get_values(std::vector<std::string>{"c", "b", "a"}).value(),
+            (std::vector<std::optional<Bytes>>{Bytes("new"), std::nullopt, Bytes("1")}));
+}
+
 // RocksDB takes another insertion path for batches that are committed at the same time.
 TEST(RocksDbStoreTest, ConcurrentBatchesEraseRangesAndRows) {
   constexpr uint32_t kThreadCount = 8;

@@ -124,6 +124,29 @@ CO_TEST_F(LeadershipTest, StepFinishesWhenEveryReadMisses) {
   EXPECT_EQ(simulator_.get_hooks().get_coverage_count("storage.blocking_read_on_loop"), 0);
 }
 
+CO_TEST_F(LeadershipTest, StepWithPrefetchRestartsOnceAndSeesUnwrittenChanges) {
+  constexpr int kRowCount = 50;
+  std::vector<std::string> keys(kRowCount);
+  for (int index = 0; index < kRowCount; ++index) keys[index] = std::to_string(index);
+  force_path("storage.evict_row_cache");
+  co_await execute([&](View& view) {
+    for (int index = 1; index < kRowCount; ++index) view.put_row(keys[index], index);
+  });
+  co_await wait_for_write_back();
+  co_await execute([&](View& view) { view.erase_row(keys[1]); });
+  force_path("storage.block_cache_miss");
+  co_await execute([&](View& view) {
+    const auto read_rows = [&] {
+      for (int index = 0; index < kRowCount; ++index) {
+        const std::optional<int> value = view.get_row<int>(keys[index]);
+        EXPECT_EQ(value, index < 2 ? std::nullopt : std::optional(index));
+      }
+    };
+    view.read_with_prefetch(read_rows, [&] { return keys; });
+  });
+  EXPECT_EQ(simulator_.get_hooks().get_coverage_count("storage.step_restarted"), 1);
+}
+
 CO_TEST_F(LeadershipTest, StepFinishesWhenEachRunReadsAnotherKey) {
   force_path("storage.block_cache_miss");
   int run_count = 0;

@@ -185,6 +185,12 @@ Status get_connect_status(const FileDescriptor& socket) {
   return {};
 }
 
+bool is_socket_connected(const FileDescriptor& socket) {
+  SocketAddress peer;
+  return getpeername(socket.get_value(), reinterpret_cast<sockaddr*>(&peer.storage),
+                     &peer.length) == 0;
+}
+
 void enable_reset_on_close(const FileDescriptor& socket) {
   const linger value{.l_onoff = 1, .l_linger = 0};
   setsockopt(socket.get_value(), SOL_SOCKET, SO_LINGER, &value, sizeof(value));

@@ -47,6 +47,7 @@ std::string get_local_address(const FileDescriptor& socket);
 // The socket becomes writable when the attempt ends; get_connect_status then has the outcome.
 Result<FileDescriptor> start_connecting(const SocketAddress& address);
 Status get_connect_status(const FileDescriptor& socket);
+bool is_socket_connected(const FileDescriptor& socket);
 // Makes closing `socket`, also by the death of the process, discard its unacknowledged output.
 void enable_reset_on_close(const FileDescriptor& socket);
 // True if the peer has closed or reset the connection, even if unread input remains.

@@ -28,6 +28,7 @@ class Transport::Handle final : public Connection {
     return transport_->received_byte_count_;
   }
   [[nodiscard]] bool poll_send_progress() override { return transport_->poll_send_progress(); }
+  [[nodiscard]] bool is_accepted() const override { return transport_->is_accepted(); }
   void set_receiving_paused(bool is_paused) override {
     const bool was_paused = std::exchange(transport_->is_paused_, is_paused);
     if (was_paused && !is_paused) transport_->schedule_delivery();

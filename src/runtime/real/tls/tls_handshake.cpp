@@ -63,16 +63,25 @@ struct ConnectionAttempts {
 
 }  // namespace
 
-Task<Result<AuthenticatedSocket>> connect_and_authenticate(const TlsContext& context,
-                                                           SocketAddress address, LaneIndex lane,
-                                                           Duration timeout,
-                                                           CancellationFlag is_cancelled) {
+Task<> mark_overdue_later(ConnectProgress& progress, const FileDescriptor* socket) {
+  constexpr Duration kOverdueDelay = 100ms;
+  co_await sleep_for(kOverdueDelay);
+  if (socket == nullptr || !is_socket_connected(*socket)) progress.is_overdue = true;
+}
+
+Task<Result<AuthenticatedSocket>> connect_and_authenticate(
+    const TlsContext& context, SocketAddress address, LaneIndex lane, Duration timeout,
+    std::shared_ptr<ConnectProgress> progress) {
   AuthenticatedSocket socket;
   CO_ASSIGN_OR_RETURN(socket.descriptor, start_connecting(address));
   {
-    SocketWaiter waiter(socket.descriptor, "handshake", timeout, std::move(is_cancelled));
+    SocketWaiter waiter(socket.descriptor, "handshake", timeout,
+                        CancellationFlag(progress, &progress->is_cancelled));
+    TaskScope scope;
+    scope.spawn_task(mark_overdue_later(*progress, &socket.descriptor));
     CO_RETURN_IF_ERROR(co_await waiter.wait_until_writable());
     CO_RETURN_IF_ERROR(get_connect_status(socket.descriptor));
+    progress->is_accepted = true;
     socket.session = context.create_client_session(lane);
     CO_RETURN_IF_ERROR(co_await run_handshake(socket, waiter));
   }
@@ -84,10 +93,9 @@ Task<Result<AuthenticatedSocket>> connect_and_authenticate(const TlsContext& con
   co_return std::move(socket);
 }
 
-Task<Result<AuthenticatedSocket>> connect_to_any_address(const TlsContext& context,
-                                                         SocketAddresses addresses, LaneIndex lane,
-                                                         Duration timeout,
-                                                         CancellationFlag is_cancelled) {
+Task<Result<AuthenticatedSocket>> connect_to_any_address(
+    const TlsContext& context, SocketAddresses addresses, LaneIndex lane, Duration timeout,
+    std::shared_ptr<ConnectProgress> progress) {
   // An unreachable address may be silent until `timeout`, so the attempts overlap.
   constexpr Duration kNextAddressDelay = 100ms;
   ConnectionAttempts attempts;
@@ -95,8 +103,8 @@ Task<Result<AuthenticatedSocket>> connect_to_any_address(const TlsContext& conte
   for (const SocketAddress& address : addresses) {
     if (attempts.pending_count > 0) co_await attempts.waiter.wait_for(kNextAddressDelay);
     if (attempts.has_succeeded()) break;
-    scope.spawn_task(attempts.run_attempt(
-        connect_and_authenticate(context, address, lane, timeout, is_cancelled)));
+    scope.spawn_task(
+        attempts.run_attempt(connect_and_authenticate(context, address, lane, timeout, progress)));
   }
   while (attempts.pending_count > 0 && !attempts.has_succeeded()) co_await attempts.waiter.wait();
   co_return std::move(*attempts.result);

@@ -55,7 +55,7 @@ std::unique_ptr<Connection> TlsNetwork::connect_to(const std::string& address, L
       std::make_shared<TlsTransport>(get_loop(), address, options_.key_update_record_count);
   HandshakeLoop& target = choose_connecting_loop(address);
   target.spawn_task(complete_outgoing_connection(
-      target, {address, lane, &get_loop(), transport, transport->create_cancellation_flag()}));
+      target, {address, lane, &get_loop(), transport, transport->create_connect_progress()}));
   return Transport::create_connection(std::move(transport));
 }
 
@@ -136,11 +136,14 @@ Task<> TlsNetwork::complete_outgoing_connection(HandshakeLoop& target, ConnectRe
 
 Task<Result<AuthenticatedSocket>> TlsNetwork::open_socket(HandshakeLoop& target,
                                                           const ConnectRequest& request) {
+  TaskScope scope;
+  scope.spawn_task(mark_overdue_later(*request.progress, /*socket=*/nullptr));
   CO_ASSIGN_OR_RETURN(SocketAddresses addresses,
                       co_await target.resolver.resolve_name(request.address));
-  if (*request.is_cancelled) co_return make_error(ErrorCode::kInterrupted);
+  scope.cancel_tasks();
+  if (request.progress->is_cancelled) co_return make_error(ErrorCode::kInterrupted);
   co_return co_await connect_to_any_address(target.context, std::move(addresses), request.lane,
-                                            options_.handshake_timeout, request.is_cancelled);
+                                            options_.handshake_timeout, request.progress);
 }
 
 Task<> TlsNetwork::accept_sockets(FileDescriptor listener) {

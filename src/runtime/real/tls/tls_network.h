@@ -52,7 +52,7 @@ class TlsNetwork final : public Network {
     EventLoop* loop = nullptr;
     // Locked only on `loop`.
     std::weak_ptr<TlsTransport> transport;
-    CancellationFlag is_cancelled;
+    std::shared_ptr<ConnectProgress> progress;
   };
 
   // Both return null for a lane that does not accept connections.

@@ -84,13 +84,13 @@ void TlsTransport::attach_socket(AuthenticatedSocket socket) {
   flush_frames();
 }
 
-CancellationFlag TlsTransport::create_cancellation_flag() {
-  is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
-  return is_cancelled_;
+std::shared_ptr<ConnectProgress> TlsTransport::create_connect_progress() {
+  progress_ = std::make_shared<ConnectProgress>();
+  return progress_;
 }
 
 void TlsTransport::release_resources() {
-  if (is_cancelled_) *is_cancelled_ = true;
+  if (progress_) progress_->is_cancelled = true;
   watcher_.reset();
   session_.reset();
   descriptor_ = {};

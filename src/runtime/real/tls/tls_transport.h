@@ -21,14 +21,17 @@ class TlsTransport final : public Transport {
 
   // Starts the transfer of frames, or closes `socket` if the transport is closed.
   void attach_socket(AuthenticatedSocket socket);
-  // The flag is set when the transport closes.
-  CancellationFlag create_cancellation_flag();
+  // The result is cancelled when the transport closes.
+  std::shared_ptr<ConnectProgress> create_connect_progress();
 
  private:
   static BIO_METHOD* create_bio_method();
 
   void flush_frames() override;
   bool poll_send_progress() override;
+  [[nodiscard]] bool is_accepted() const override {
+    return !progress_ || progress_->is_accepted || !progress_->is_overdue;
+  }
   void request_frames() override;
   void release_resources() override;
   [[nodiscard]] size_t get_unsent_byte_count() const override {
@@ -46,7 +49,8 @@ class TlsTransport final : public Transport {
   // Removes up to one record of plaintext from `outgoing_frames_`. Valid until the next call.
   std::string_view take_plaintext();
 
-  CancellationFlag is_cancelled_;
+  // Null for an incoming connection.
+  std::shared_ptr<ConnectProgress> progress_;
   FileDescriptor descriptor_;
   std::unique_ptr<TlsSession> session_;
   std::optional<DescriptorWatcher> watcher_;

@@ -2,8 +2,8 @@
 #include <gtest/gtest-spi.h>
 #include <sys/file.h>
 
-#include <atomic>
 #include <csignal>
+#include <future>
 #include <thread>
 
 #include "cluster/support/mount_open_files_fixture.h"
@@ -32,6 +32,15 @@ class MountLockFileTest : public MountOpenFilesTest {
   [[nodiscard]] std::string read_under_remote_lock() const {
     const FileDescriptor lock_file = open_locked_file("b/lock", LOCK_SH);
     return read_file_text(open_file("b/data", O_RDONLY));
+  }
+
+  // Waits until the servers have released the lock, and then reads in another thread.
+  [[nodiscard]] std::future<std::string> start_read_under_local_lock() const {
+    EXPECT_EQ(read_under_remote_lock(), "old");
+    return std::async(std::launch::async, [this, reader = open_file("a/data", O_RDONLY)] {
+      const FileDescriptor lock_file = open_locked_file("a/lock");
+      return read_file_text(reader);
+    });
   }
 };
 
@@ -141,23 +150,45 @@ TEST_F(MountLockFileTest, ExpiredHolderChangesNothingUntilItClosesTheLockFile) {
   EXPECT_EQ(read_under_remote_lock(), "new");
 }
 
-TEST_F(MountLockFileTest, ExpiredHolderWritesOnlyWhileItHoldsTheLockAgain) {
+TEST_F(MountLockFileTest, LostLockExcludesOnlyItsOwnMount) {
   const FileDescriptor file = open_file("a/data", O_WRONLY);
   const FileDescriptor lost_lock_file = open_locked_file("a/lock");
   ASSERT_TRUE(replace_session());
-  const FileDescriptor lock_file = open_locked_file("a/lock");
+  const FileDescriptor lock_file = open_file("a/lock");
+  EXPECT_EQ(read_under_remote_lock(), "old");
+  EXPECT_EQ(change_flock(lock_file, LOCK_SH | LOCK_NB), EWOULDBLOCK);
+  EXPECT_TRUE(run_script("flock --timeout 0.2 --conflict-exit-code 0 a/lock false"));
+  ASSERT_EQ(change_flock(lost_lock_file, LOCK_UN), EIO);
+  ASSERT_EQ(change_flock(lock_file, LOCK_EX), 0);
   EXPECT_TRUE(write_file_text(file, "new"));
   ASSERT_EQ(change_flock(lock_file, LOCK_UN), 0);
-  EXPECT_FALSE(write_file_text(file, "bad"));
   EXPECT_EQ(read_under_remote_lock(), "new");
+  // A refused request excludes nobody.
+  ASSERT_EQ(change_flock(lost_lock_file, LOCK_EX), EIO);
+  EXPECT_EQ(change_flock(lock_file, LOCK_SH | LOCK_NB), 0);
 }
 
-// The check is expected to fail, because most shared locks protect no change.
-TEST_F(MountLockFileTest, KnownIssueExpiryFencesTheHolderOfASharedLock) {
+TEST_F(MountLockFileTest, LostPosixLockBelongsToEveryDescriptorOfItsProcess) {
+  const FileDescriptor file = open_file("a/data", O_WRONLY);
+  const FileDescriptor lost_lock_file = open_file("a/lock");
+  ASSERT_EQ(lock_range(lost_lock_file, F_SETLK, F_WRLCK, 0, 2), 0);
+  ASSERT_TRUE(replace_session());
+  FileDescriptor lock_file = open_file("a/lock");
+  EXPECT_EQ(lock_range(lock_file, F_SETLKW, F_WRLCK, 0, 1), EIO);
+  ASSERT_EQ(lock_range(lock_file, F_SETLK, F_UNLCK, 0, 1), 0);
+  EXPECT_EQ(lock_range(lock_file, F_SETLKW, F_WRLCK, 0, 1), 0);
+  EXPECT_FALSE(write_file_text(file, "bad"));
+  lock_file = FileDescriptor();
+  EXPECT_TRUE(write_file_text(file, "new"));
+}
+
+TEST_F(MountLockFileTest, ExpiryFencesTheHolderOfASharedLock) {
   const FileDescriptor lock_file = open_locked_file("a/lock", LOCK_SH);
   ASSERT_TRUE(replace_session());
-  const bool is_written = write_file_text(open_file("a/data"), "bad");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_written), "is_written");
+  EXPECT_EQ(change_flock(open_file("a/lock"), LOCK_SH | LOCK_NB), 0);
+  EXPECT_FALSE(write_file_text(open_file("a/data"), "bad"));
+  EXPECT_EQ(change_flock(lock_file, LOCK_UN), EIO);
+  EXPECT_TRUE(write_file_text(open_file("a/data"), "new"));
 }
 
 TEST_F(MountLockFileTest, ExpiredHolderCannotStoreToAnotherFile) {
@@ -180,12 +211,15 @@ TEST_F(MountLockFileTest, StoreOfAnExpiredHolderDoesNotOutlastTheLockFile) {
   EXPECT_EQ(read_under_remote_lock(), "old");
 }
 
-TEST_F(MountLockFileTest, StoreOfAnExpiredHolderIsNotCommittedUnderItsNextLock) {
+TEST_F(MountLockFileTest, StoreOfAnExpiredHolderIsInvisibleToTheNextHolder) {
   const SharedMapping mapping(open_file("a/data"), 3);
-  const FileDescriptor lost_lock_file = open_locked_file("a/lock");
+  FileDescriptor lost_lock_file = open_locked_file("a/lock");
   ASSERT_TRUE(replace_session());
+  auto content = start_read_under_local_lock();
   mapping.store_text(0, "bad");
-  const FileDescriptor lock_file = open_locked_file("a/lock");
+  EXPECT_EQ(content.wait_for(200ms), std::future_status::timeout);
+  lost_lock_file = FileDescriptor();
+  EXPECT_EQ(content.get(), "old");
   EXPECT_EQ(mapping.synchronize_pages(), EIO);
   EXPECT_EQ(read_file_text(open_file("b/data")), "old");
 }
@@ -203,7 +237,7 @@ TEST_F(MountLockFileTest, ExpiryFencesAShellThatKeepsTheLockOfItsChildAndNoOther
     evict_session a
     wait_for_session a
     python3 -c 'import mmap, os; m = mmap.mmap(os.open("a/data", 2), 3); m[:] = b"map"; m.flush()'
-    flock a/lock sh -c 'printf ped >>a/data'
+    sh -c 'printf ped >>a/data' 9<a/lock
     touch expired
     wait $!
     [[ $(<b/data) == mapped ]]
@@ -286,12 +320,13 @@ TEST_F(MountLockFileTest, ExpiryDoesNotFenceAShellThatHasOnlyOpenedTheLockFile) 
     (
       evict_session a
       wait_for_session a
-      flock 9
       printf new 1<>a/data
+      touch finished
+      flock 9
+      printf er >>a/data
     ) 9<a/lock
-    touch finished
     wait $!
-    [[ $(<b/data) == new ]]
+    [[ $(<b/data) == newer ]]
   )sh"));
 }
 
@@ -362,8 +397,7 @@ assert ctypes.CDLL(None, use_errno=True).umount(b"a") == 0, os.strerror(ctypes.g
   )sh"));
 }
 
-// The check is expected to fail, because a write-back does not identify the process that stored.
-TEST_F(MountLockFileTest, KnownIssueNextHolderStoresBesideAnExpiredHolder) {
+TEST_F(MountLockFileTest, NextHolderStoresBesideAnExpiredHolder) {
   ASSERT_TRUE(run_script(R"sh(
     source functions
     flock a/lock bash -c 'touch locked; until [[ -e finished ]]; do sleep 0.05; done' 3<>a/data &
@@ -371,14 +405,53 @@ TEST_F(MountLockFileTest, KnownIssueNextHolderStoresBesideAnExpiredHolder) {
     until [[ -e locked ]]; do sleep 0.05; done
     evict_session a
     wait_for_session a
+    flock b/lock true
+    (sleep 1; touch finished) &
     flock a/lock python3 -c 'import mmap, os; mmap.mmap(os.open("a/data", os.O_RDWR), 3)[:] = b"new"'
   )sh"));
-  const std::string content = read_under_remote_lock();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "new"), "content");
+  EXPECT_EQ(read_under_remote_lock(), "new");
 }
 
-// The check is expected to fail, because the writer is no longer a descendant of the holder.
-TEST_F(MountLockFileTest, KnownIssueExpiryFencesAReparentedDescendant) {
+TEST_F(MountLockFileTest, UnlockOfAnotherLockReportsADiscardedStoreOnce) {
+  std::ofstream(get_path("holder.py")) << R"py(
+import fcntl, mmap, os, unittest
+lock = os.open("a/other_lock", os.O_RDONLY | os.O_CREAT)
+fcntl.flock(lock, fcntl.LOCK_EX)
+mapping = mmap.mmap(os.open("a/data", os.O_RDWR), 3)
+mapping[:] = b"new"
+with unittest.TestCase().assertRaisesRegex(OSError, "Input/output error"):
+    fcntl.flock(lock, fcntl.LOCK_UN)
+fcntl.flock(os.open("b/other_lock", os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+fcntl.flock(lock, fcntl.LOCK_UN)
+)py";
+  EXPECT_TRUE(run_script(R"sh(
+    source functions
+    flock a/lock bash -c 'touch locked; until [[ -e finished ]]; do sleep 0.05; done' 3<>a/data &
+    trap 'touch finished; wait' EXIT
+    until [[ -e locked ]]; do sleep 0.05; done
+    evict_session a
+    wait_for_session a
+    python3 holder.py
+  )sh"));
+}
+
+TEST_F(MountLockFileTest, LostPosixLockDoesNotFenceTheParentThatOpenedItsFile) {
+  std::ofstream(get_path("holder.py")) << R"py(
+import fcntl, os, subprocess
+lock = os.open("a/lock", os.O_RDWR)
+with subprocess.Popen(
+        ["python3", "-c", f"import fcntl, os; fcntl.lockf({lock}, fcntl.LOCK_EX); os.write(1, b'x'); os.read(0, 1)"],
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE, pass_fds=[lock]) as holder:
+    assert holder.stdout.read(1)
+    subprocess.run(["bash", "-ec", "source functions; evict_session a; wait_for_session a"], check=True)
+    with open("a/data", "w") as file:
+        file.write("new")
+)py";
+  EXPECT_TRUE(run_script("python3 holder.py"));
+  EXPECT_EQ(read_under_remote_lock(), "new");
+}
+
+TEST_F(MountLockFileTest, ExpiryFencesAReparentedDescendant) {
   ASSERT_TRUE(run_script(R"sh(
     flock a/lock bash -ec '
       source functions
@@ -388,25 +461,37 @@ TEST_F(MountLockFileTest, KnownIssueExpiryFencesAReparentedDescendant) {
       touch expired
       until [[ -e finished ]]; do sleep 0.05; done'
   )sh"));
-  const std::string content = read_under_remote_lock();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "old"), "content");
+  EXPECT_EQ(read_under_remote_lock(), "old");
 }
 
-// The check is expected to fail, because the kernel copies to the page before it sends the write.
-TEST_F(MountLockFileTest, KnownIssueRefusedWriteIsInvisibleOnItsMount) {
+// The last check is expected to fail: the writer is neither a holder nor a descendant of one.
+TEST_F(MountLockFileTest, KnownIssueExpiryFencesADelegatedWrite) {
+  ASSERT_TRUE(run_script(R"sh(
+    mkfifo requests replies
+    (read -r text <requests; printf %s "$text" 1<>a/data || true; echo >replies) &
+    flock a/lock bash -ec '
+      trap "echo bad >requests; read -r _ <replies" EXIT
+      source functions
+      evict_session a
+      wait_for_session a'
+  )sh"));
+  const std::string content = read_under_remote_lock();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "old"), "bad");
+}
+
+// The kernel copies to the page before it sends the write.
+TEST_F(MountLockFileTest, RefusedWriteIsInvisibleOnItsMountToTheNextHolder) {
   const FileDescriptor file = open_file("a/data");
-  const FileDescriptor reader = open_file("a/data", O_RDONLY);
+  const SharedMapping mapping(file, 3);
   const FileDescriptor lock_file = open_locked_file("a/lock");
   ASSERT_TRUE(replace_session());
-  std::atomic<bool> is_finished = false;
-  const std::jthread writer([&] {
-    for (int attempt = 0; attempt < 200; ++attempt) EXPECT_FALSE(write_file_text(file, "b"));
-    is_finished = true;
-  });
-  bool is_visible = false;
-  while (!is_finished) is_visible |= read_file_text(reader) == "bld";
-  if (!is_visible) GTEST_SKIP() << "the race did not occur";
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_visible), "is_visible");
+  auto content = start_read_under_local_lock();
+  ASSERT_STREQ(mapping.get_data(), "old");
+  for (int attempt = 0; attempt < 200; ++attempt) EXPECT_FALSE(write_file_text(file, "b"));
+  EXPECT_EQ(content.wait_for(200ms), std::future_status::timeout);
+  EXPECT_EQ(change_flock(lock_file, LOCK_UN), EIO);
+  EXPECT_EQ(content.get(), "old");
+  EXPECT_STREQ(mapping.get_data(), "old");
 }
 
 using MountUnavailableShardTest = ClusterFixture;

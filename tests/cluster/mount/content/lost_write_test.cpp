@@ -68,11 +68,30 @@ TEST_F(MountLostWriteTest, LostStoreFailsRenamesUntilItsDescriptorIsClosed) {
   // The page is read through a descriptor of the new session, and is then dirtied by the old one.
   ASSERT_TRUE(store_zero_after_read(*mapping, reader, std::string(1, '\0')));
   mapping.reset();
+  // Otherwise the fence would return the expected errors.
+  ASSERT_EQ(lock_range(file, F_OFD_SETLK, F_UNLCK), EIO);
   EXPECT_EQ(rename_path("a/temporary", "a/frame"), EIO);
   EXPECT_EQ(rename_path("a/temporary", "a/frame"), EIO);
   EXPECT_EQ(get_error_number(fsync(open_file("a/temporary").get_value())), EIO);
   file = FileDescriptor();
   EXPECT_TRUE(wait_until([&] { return rename_path("a/temporary", "a/frame") == 0; }));
+}
+
+TEST_F(MountLostWriteTest, UnreportedLossOutlastsARestartOfTheDaemon) {
+  FileDescriptor file = open_file("a/temporary");
+  ASSERT_EQ(ftruncate(file.get_value(), 1), 0);
+  ASSERT_EQ(lock_range(file, F_OFD_SETLK, F_RDLCK), 0);
+  auto mapping = std::make_unique<SharedMapping>(file, 1);
+  const FileDescriptor reader = open_file("a/temporary", O_RDONLY);
+  ASSERT_TRUE(replace_session());
+  ASSERT_TRUE(store_zero_after_read(*mapping, reader, std::string(1, '\0')));
+  mapping.reset();
+  ASSERT_EQ(lock_range(file, F_OFD_SETLK, F_UNLCK), EIO);
+  file = FileDescriptor();
+  // The release of the file follows its close.
+  ASSERT_TRUE(run_script("until reelfs mount --restart a; do ((SECONDS < 30)); done"));
+  EXPECT_EQ(rename_path("a/temporary", "a/frame"), EIO);
+  EXPECT_EQ(rename_path("a/temporary", "a/frame"), 0);
 }
 
 TEST_F(MountLostWriteTest, ExpiredLockHolderCannotWriteThroughAnotherMapping) {
@@ -100,6 +119,7 @@ TEST_F(MountLostWriteTest, LostStoreFailsADirectoryRenameOnlyWhileItsFileHasALin
   const SharedMapping mapping(open_file("a/source/file"), 1);
   mapping.store_text(0, "x");
   ASSERT_EQ(mapping.synchronize_pages(), EIO);
+  ASSERT_EQ(lock_range(expired_file, F_OFD_SETLK, F_UNLCK), EIO);
   EXPECT_EQ(rename_path("a/source", "a/destination"), EIO);
   ASSERT_TRUE(run_script("mkdir b/other; mv b/source/file b/other"));
   EXPECT_EQ(rename_path("a/other", "a/destination"), EIO);

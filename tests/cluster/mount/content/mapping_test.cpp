@@ -264,17 +264,19 @@ TEST_F(MountConcurrentStoreTest, StoreDuringAHolePunchDoesNotRevertIt) {
   EXPECT_EQ(store_during_change(punch_hole, /*refills_page=*/false), "S" + std::string(3, '\0'));
 }
 
-// The check is expected to fail, because a write-back does not identify the mapping of its stores.
-TEST_F(MountExpiredHolderTest, KnownIssueStoreSucceedsWhileAnExpiredLockHolderHasTheFileOpen) {
+TEST_F(MountExpiredHolderTest, StoreSucceedsWhileAnExpiredLockHolderHasTheFileOpen) {
   create_file("old");
   ASSERT_EQ(lock_range(local_, F_OFD_SETLK, F_WRLCK), 0);
   ASSERT_TRUE(replace_session());
+  ASSERT_EQ(lock_range(open_file("b/file"), F_SETLKW, F_WRLCK), 0);
   const FileDescriptor file = open_file("a/file");
-  ASSERT_TRUE(wait_until([&] { return lock_range(file, F_OFD_SETLK, F_WRLCK) == 0; }));
+  EXPECT_EQ(lock_range(file, F_OFD_SETLK, F_WRLCK), EAGAIN);
+  ASSERT_EQ(lock_range(local_, F_OFD_SETLK, F_UNLCK), EIO);
+  ASSERT_EQ(lock_range(file, F_OFD_SETLK, F_WRLCK), 0);
   const SharedMapping mapping(file, 3);
   mapping.store_text(0, "new");
-  const int error_number = mapping.synchronize_pages();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0), "error_number");
+  EXPECT_EQ(mapping.synchronize_pages(), 0);
+  EXPECT_EQ(read_file_text(remote_), "new");
 }
 
 TEST_F(MountExpiredHolderTest, ReadInTheNextSessionReturnsTheErrorOfADiscardedStore) {
@@ -299,6 +301,7 @@ TEST_F(MountExpiredHolderTest, EarlierReaderSharesThePagesOfALaterOpen) {
 TEST_F(MountExpiredHolderTest, EarlierReaderSeesTheChangesOfTheNextHolder) {
   const FileDescriptor reader = open_reader_before_expiry();
   const FileDescriptor holder = open_file("a/file");
+  ASSERT_EQ(lock_range(local_, F_OFD_SETLK, F_UNLCK), EIO);
   ASSERT_EQ(lock_range(holder, F_OFD_SETLKW, F_WRLCK), 0);
   ASSERT_EQ(read_file_text(reader), "old");
   ASSERT_TRUE(write_file_text(holder, "new"));

@@ -190,8 +190,16 @@ class MountOlderKernelTest : public LinuxGuestFixture {
 TEST_F(MountOlderKernelTest, OpenFilesOfAMountWorkOnAnOlderKernel) {
   run_guest_tests(
       "MountOpen*.RenameWaits*:MountOpen*.Eviction*:MountOpen*.Anonymous*:"
-      "MountMapping*:*.ReplyToAStarvedSetattr*:*HasRefilled*",
-      14);
+      "*.ReplyToAStarvedSetattr*:*HasRefilled*",
+      5);
+}
+
+TEST_F(MountOlderKernelTest, WriteBacksWorkOnAnOlderKernel) {
+  run_guest_tests("MountMapping*.*WriteBack*", 4);
+}
+
+TEST_F(MountOlderKernelTest, MappingsWorkOnAnOlderKernel) {
+  run_guest_tests("MountMapping*-*WriteBack*", 5);
 }
 
 TEST_F(MountOlderKernelTest, MappedStoreRevertsNoConcurrentChange) {
@@ -202,8 +210,8 @@ TEST_F(MountOlderKernelTest, LockCallsKeepPagesAndWaitForNoOtherFile) {
   run_guest_tests("*.OpensAndLockCallsAfterLocal*:*.ReadsAtTheBackgroundLimitDoNotDelayALock*", 2);
 }
 
-// On Linux 7.3, these tests pass without the watchdog.
-TEST_F(MountOlderKernelTest, WatchdogEndsTheCallsOfAKilledDaemon) {
+// On Linux 7.3, these tests pass without the supervisor.
+TEST_F(MountOlderKernelTest, SupervisorEndsTheCallsOfAKilledDaemon) {
   run_guest_tests("*KilledDaemonTest.*WriteBack/0:*KilledDaemonTest.*Waiting/1", 2);
 }
 

@@ -137,8 +137,7 @@ TEST_F(MountSplitWriteTest, StoreRestoresAByteOfARunningWrite) {
   EXPECT_EQ(restore_written_byte([] {}), 'o');
 }
 
-// The check is expected to fail, because the write could have copied its data to a dropped page.
-TEST_F(MountSplitWriteTest, KnownIssueStoreRestoresAByteOfAWriteThatOverlapsAnInvalidation) {
+TEST_F(MountSplitWriteTest, StoreRestoresAByteOfAWriteThatOverlapsAnInvalidation) {
   FileDescriptor earlier_reader;
   FileDescriptor reader;
   const char content = restore_written_byte([&] {
@@ -146,8 +145,7 @@ TEST_F(MountSplitWriteTest, KnownIssueStoreRestoresAByteOfAWriteThatOverlapsAnIn
     EXPECT_EQ(read_range_text(earlier_reader, 0, 1), "o");
     reader = open_after_remote_write();
   });
-  if (content == 'o') GTEST_SKIP() << "the race did not occur";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, 'o'), "content");
+  EXPECT_EQ(content, 'o');
 }
 
 TEST_F(MountSplitWriteTest, AppendFlagFromFcntlIsAtomicForAWriteOnlyDescriptor) {

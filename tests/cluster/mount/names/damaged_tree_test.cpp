@@ -19,9 +19,8 @@ class MountDamagedTreeTest : public ClusterFixture {
 
   // Sends only the step of a move that adds the new name.
   static Task<Status> add_second_name(ShardRouter& router, InodeId parent, InodeId directory) {
-    const metadata::SetEntry effect{
-        {parent, compute_name_hash(router.get_map().name_hash_key, "shot"), "shot"},
-        metadata::EntryTarget{directory, FileType::kDirectory}};
+    const metadata::SetEntry effect{{parent, compute_name_hash(router.get_map(), "shot"), "shot"},
+                                    metadata::EntryTarget{directory, FileType::kDirectory}};
     const ShardId shard = get_home_shard(parent);
     const metadata::PrepareRequest request{
         {.attempt = {{ShardId(999)}}, .steps = {.shard = shard, .effects = {effect}}}};

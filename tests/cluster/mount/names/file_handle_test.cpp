@@ -99,6 +99,16 @@ TEST_F(FileHandleTest, KnownIssueHandleOutlastsTheMountOfAnExport) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "Stale file handle");
 }
 
+// The check is expected to fail: a mount with --source has no bound root.
+TEST_F(FileHandleTest, KnownIssueHandleOfTheRootIsValidOnAMountWithASource) {
+  if (!run_script("findmnt --output FSROOT --mountpoint a", "/reelfs"))
+    GTEST_SKIP() << "no mount has a bound root on this kernel";
+  ASSERT_TRUE(run_script("umount b; reelfs mount --config cluster/client.toml --source studio b"));
+  const Outcome outcome =
+      run_script(define_handle_functions() + "run_with_handle a $(get_handle b) true");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "Stale file handle");
+}
+
 // The check is expected to fail: a node id has no room for the snapshot's epoch or the path to it.
 TEST_F(FileHandleTest, KnownIssueHandleInASnapshotOutlastsTheEvictionOfItsInode) {
   ASSERT_TRUE(run_script(define_handle_functions() + R"sh(

@@ -107,7 +107,8 @@ TEST_F(MountNameCacheTest, RemoteMoveIsVisibleBesideLookupsAndCreates) {
 }
 
 // Each component needs a permission check of its parent and a lookup.
-TEST_F(MountNameCacheTest, KernelCachesNoNameOrAttributes) {
+TEST_F(MountNameCacheTest, KernelCachesNoNameOrAttributesInModeOff) {
+  ASSERT_TRUE(mount_again("--kernel-cache-mode off"));
   constexpr uint64_t kComponentCount = 9;
   const std::string path = "a/1/2/3/4/5/6/7/8/file";
   ASSERT_TRUE(wait_until_cached(path));
@@ -277,7 +278,27 @@ TEST_F(MountNameCacheTest, OneOfTwoEqualRenamesSucceedsAtAnyDelay) {
   }
 }
 
+TEST_F(MountNameCacheTest, DescriptorFromAFileHandleShowsARemoteChangeAtOnce) {
+  const FileDescriptor root = open_file("a", O_RDONLY);
+  for (const std::string path : {"/1/2", "/1/2/3/4/5/6/7/8/file"}) {
+    alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> buffer = {};
+    auto* handle = new (buffer.data()) file_handle{.handle_bytes = MAX_HANDLE_SZ};
+    int mount_id = 0;
+    ASSERT_EQ(name_to_handle_at(AT_FDCWD, get_path("a" + path).c_str(), handle, &mount_id, 0), 0);
+    const FileDescriptor file(open_by_handle_at(root.get_value(), handle, O_PATH | O_CLOEXEC));
+    for (const mode_t mode : {0750U, 0755U, 0711U}) {
+      ASSERT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file"));
+      struct stat attributes = {};
+      ASSERT_EQ(fstat(file.get_value(), &attributes), 0);
+      ASSERT_EQ(chmod(get_path("b" + path).c_str(), mode), 0);
+      ASSERT_EQ(fstat(file.get_value(), &attributes), 0);
+      EXPECT_EQ(attributes.st_mode & ALLPERMS, mode) << path;
+    }
+  }
+}
+
 TEST_F(MountNameCacheTest, DescriptorFromAFileHandleSendsARequestPerStat) {
+  ASSERT_TRUE(mount_again("--kernel-cache-mode off"));
   ASSERT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file"));
   const FileDescriptor root = open_file("a", O_RDONLY);
   const FileDescriptor other_root = open_file("b", O_RDONLY);

@@ -53,6 +53,7 @@ class MountRequestCountTest : public CountedMountFixture {
 };
 
 TEST_F(MountRequestCountTest, StatPublishAndSymlinkSendNoRedundantFuseRequest) {
+  ASSERT_TRUE(mount_again("--kernel-cache-mode off"));
   ASSERT_TRUE(wait_until_cached("a/1/2/3/4/5/6/7/8/file"));
   expect_fuse_requests(19, [&](const std::string& /*path*/) {
     read_mode(AT_FDCWD, get_path("a/1/2/3/4/5/6/7/8/file"));
@@ -114,6 +115,7 @@ TEST_F(MountRequestCountTest, StatDoesNotReadTheTimesOfAChangingParent) {
 
 // Without a request, the answer could come from the kernel's cache while the daemon is paused.
 TEST_F(MountRequestCountTest, CallWithoutALookupSendsARequest) {
+  ASSERT_TRUE(mount_again("--kernel-cache-mode off"));
   const auto expect_request = [&](const std::string& path, int descriptor) {
     for (int round = 0; round < 10; ++round) {
       EXPECT_TRUE(does_stat_send_request(descriptor)) << path;

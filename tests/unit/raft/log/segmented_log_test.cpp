@@ -135,6 +135,43 @@ TEST_F(SegmentedLogTest, GroupThatCannotCompactDoesNotPinSegments) {
   EXPECT_EQ(read_entries(kIdleShard, 1, 1)->at(0).payload, make_log_test_entry(1).payload);
 }
 
+TEST_F(SegmentedLogTest, GroupsBehindOneThatIsTooLargeToCopyAreNotCopied) {
+  options_.copy_limit_bytes = 20000;
+  ASSERT_TRUE(is_ok(restart_log()));
+  write_durably({.shard = kIdleShard, .entries = {make_log_test_entry(1, 1, 20000)}});
+  append_entries(50);
+  write_durably({.shard = ShardId(3), .entries = {make_log_test_entry(1, 1, 10000)}});
+  append_entries(2000);
+  EXPECT_EQ(simulator_.get_hooks().get_coverage_count("raft.log.stalled_group_copied"), 0);
+}
+
+// Each copy fills a segment, and thereby makes the copy of the next group due.
+TEST_F(SegmentedLogTest, CopiesOfManyGroupsDoNotExceedTheSubmittedBytes) {
+  constexpr uint32_t kGroupCount = 20;
+  constexpr size_t kGroupBytes = 15000;
+  constexpr size_t kEntryCount = 2000;
+  const size_t write_bytes = estimate_encoded_size({{.entries = {make_log_test_entry(1)}}});
+  options_.copy_limit_bytes = 20000;
+  ASSERT_TRUE(is_ok(restart_log()));
+  for (uint32_t shard = 10; shard < 10 + kGroupCount; ++shard)
+    write_durably({.shard = ShardId(shard), .entries = {make_log_test_entry(1, 1, kGroupBytes)}});
+  append_entries(kEntryCount);
+  const uint64_t copy_count =
+      simulator_.get_hooks().get_coverage_count("raft.log.stalled_group_copied");
+  EXPECT_GE(copy_count, kGroupCount);
+  EXPECT_LE(copy_count * kGroupBytes, kGroupCount * kGroupBytes + kEntryCount * write_bytes);
+}
+
+// On a slow disk, the writer uses the segments as fast as they are prepared.
+TEST_F(SegmentedLogTest, SpaceIsMeasuredAfterEachPreparedSegment) {
+  append_entries(1);
+  simulator_.run_for(1s);
+  const uint64_t initial_bytes = log_->get_space().usable_bytes;
+  const uint64_t initial_used_bytes = disk_.get_used_bytes();
+  while (disk_.get_used_bytes() == initial_used_bytes) append_entries(1);
+  EXPECT_EQ(log_->get_space().usable_bytes, initial_bytes - options_.segment_bytes);
+}
+
 TEST_F(SegmentedLogTest, EmptiedDiskGetsNewId) {
   const DiskId first_id = log_->get_disk_id();
   ASSERT_TRUE(is_ok(restart_log()));

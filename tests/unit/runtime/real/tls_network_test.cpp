@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <openssl/pem.h>
+#include <poll.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 
@@ -451,6 +452,19 @@ TEST_F(TlsNetworkTest, SilentClientIsClosedAfterTheHandshakeTimeout) {
   const FileDescriptor socket = *start_connecting(*resolve_address(server.start_listening()));
   char byte = 0;
   EXPECT_TRUE(wait_until([&] { return recv(socket.get_value(), &byte, 1, 0) == 0; }));
+}
+
+TEST_F(TlsNetworkTest, ConnectionIsAcceptedOnceTcpHasConnected) {
+  const std::string address = fmt::format("127.0.0.1:{}", *find_free_ports(1));
+  const FileDescriptor listener = *open_listening_socket(address);
+  // Linux queues one connection, and drops the SYN of the next.
+  ASSERT_EQ(listen(listener.get_value(), 0), 0);
+  const RecordedConnection& queued_end = client_.connect_to(address);
+  pollfd request{.fd = listener.get_value(), .events = POLLIN};
+  ASSERT_EQ(poll(&request, 1, /*timeout=*/30'000), 1);
+  const RecordedConnection& dropped_end = client_.connect_to(address);
+  EXPECT_TRUE(client_.wait_for_condition([&] { return !dropped_end.connection->is_accepted(); }));
+  client_.run_function([&] { EXPECT_TRUE(queued_end.connection->is_accepted()); });
 }
 
 TEST(TcpSocketTest, AddressNeedsAHostAndAValidPort) {

@@ -1,0 +1,1 @@
+add_reelfs_module(transfer DEPENDS reelfs_client reelfs_nfs)
