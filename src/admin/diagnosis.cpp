@@ -231,7 +231,7 @@ class Diagnosis {
           fmt::format("the quota of {:?} {}", quota.path, describe_quota_level(quota.level)),
           "remove files, or raise the limit; 'reelfs quota list' shows every quota");
     }
-    if (map_.feature_version < kFeatureVersion4 || map_.has_complete_usage()) return;
+    if (map_.feature_version < kFeatureVersion5 || map_.has_complete_usage()) return;
     if (map_.awaits_link_repair) return;
     get_problem(Health::kHealthy,
                 "the cluster is counting its files, so 'reelfs du' and quotas do not work yet",

@@ -245,9 +245,9 @@ class TreeRestorer {
 }  // namespace
 
 Status check_trash_support(const ClusterMap& map) {
-  if (map.feature_version >= kFeatureVersion4) return {};
+  if (map.feature_version >= kFeatureVersion5) return {};
   return make_error(ErrorCode::kNotSupported,
-                    "the trash needs feature version 4; finish the upgrade");
+                    "the trash needs feature version 5; finish the upgrade");
 }
 
 Task<Result<UndeleteReport>> undelete_tree(ClusterConnection& connection, UndeleteOptions options) {

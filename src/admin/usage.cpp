@@ -18,9 +18,9 @@ using metadata::usage::Contribution;
 
 Task<Result<InodeId>> resolve_live_directory(ClusterConnection& connection,
                                              std::vector<std::string> names) {
-  if (connection.get_map().feature_version < kFeatureVersion4) {
+  if (connection.get_map().feature_version < kFeatureVersion5) {
     co_return make_error(ErrorCode::kNotSupported,
-                         "usage and quotas need feature version 4; finish the upgrade");
+                         "usage and quotas need feature version 5; finish the upgrade");
   }
   GatewayCaller caller(connection);
   Result<InodeId> directory = co_await caller.resolve_directory(names);
@@ -136,7 +136,7 @@ Task<UsageReport> collect_usage(ClusterConnection& connection, PathResolver& pat
                                 size_t largest_count, Duration timeout) {
   const std::shared_ptr<const ClusterMap> map = connection.share_map();
   UsageReport report{map->has_complete_usage()};
-  if (map->feature_version < kFeatureVersion4) co_return report;
+  if (map->feature_version < kFeatureVersion5) co_return report;
   const auto largest = co_await list_largest_directories(connection, largest_count, timeout);
   const auto totals =
       co_await metadata::usage::read_quota_usage(connection.get_router(), map->quotas, timeout);

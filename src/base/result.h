@@ -38,7 +38,7 @@ enum class ErrorCode : uint8_t {
   kBeyondEndOfFile,   // ENXIO
   kBadHandle,         // EBADF
   kInterrupted,       // EINTR
-  kQuotaExceeded,     // EDQUOT. Release 0.4.0 converts it to EIO.
+  kQuotaExceeded,     // EDQUOT. Releases before 0.5.0 convert it to EIO.
 
   // Final errors without an errno of their own. Applications see EIO.
   kSessionExpired = 64,

@@ -57,7 +57,7 @@ class Client {
   [[nodiscard]] uint32_t get_cluster_fingerprint() const { return cluster_fingerprint_; }
   // Returns ClusterFeatures::has_acls, and asks a node unless that is known to be true.
   Task<bool> confirm_acl_support();
-  // True once a node has reported feature version 4.
+  // True once a node has reported feature version 5.
   [[nodiscard]] bool may_send_write_times() const { return has_acl_support_; }
   // See ClusterFeatures::upload_size.
   [[nodiscard]] uint32_t get_upload_size() const {

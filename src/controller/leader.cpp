@@ -88,8 +88,8 @@ Task<Result<ReportNodeResponse>> Leader::handle_request(ReportNodeRequest reques
   ReportNodeResponse response{{.usage = get_current_usage()},
                               silent_nodes_,
                               disks_.summarize_disks(node, get_loop().get_time())};
-  if (get_map().feature_version >= kFeatureVersion4) {
-    response.write_limit = write_limit_;
+  if (get_map().feature_version >= kFeatureVersion4) response.write_limit = write_limit_;
+  if (get_map().feature_version >= kFeatureVersion5) {
     response.trash_pressure = trash_monitor_.get_pressure();
     response.peer_health = summarize_peer_health(
         list_health_reports(), node,

@@ -29,9 +29,9 @@ struct ReportNodeResponse {
   DiskSummary disks;
   // See compute_write_limit. It is unlimited before feature version 4.
   WriteLimit write_limit;
-  // From feature version 4.
+  // From feature version 5.
   PeerHealth peer_health;
-  // From feature version 4.
+  // From feature version 5.
   TrashPressure trash_pressure;
 };
 
@@ -174,7 +174,7 @@ struct ChangeExportsRequest {
   CommandId command;
 };
 
-// From an administrator to the controller shard. From feature version 4.
+// From an administrator to the controller shard. From feature version 5.
 struct ChangeQuotasRequest {
   static constexpr MethodId kMethod{735};
   using Response = MapVersion;
@@ -185,7 +185,7 @@ struct ChangeQuotasRequest {
   CommandId command;
 };
 
-// From an administrator to the controller shard. From feature version 4.
+// From an administrator to the controller shard. From feature version 5.
 struct SetTrashRetentionRequest {
   static constexpr MethodId kMethod{762};
   using Response = MapVersion;
@@ -194,7 +194,7 @@ struct SetTrashRetentionRequest {
   CommandId command;
 };
 
-// Raises ClusterMap::usage_generation if it is `generation`. From feature version 4.
+// Raises ClusterMap::usage_generation if it is `generation`. From feature version 5.
 struct RecountUsageRequest {
   static constexpr MethodId kMethod{736};
   using Response = MapVersion;

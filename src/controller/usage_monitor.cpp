@@ -26,8 +26,8 @@ bool is_limit_raised(const std::optional<int64_t>& previous, const std::optional
 }  // namespace
 
 Status change_quotas(ClusterMap& map, const ChangeQuotasRequest& request) {
-  if (map.feature_version < kFeatureVersion4)
-    return make_error(ErrorCode::kNotSupported, "quotas need feature version 4");
+  if (map.feature_version < kFeatureVersion5)
+    return make_error(ErrorCode::kNotSupported, "quotas need feature version 5");
   std::vector<Quota>& quotas = map.quotas;
   for (const InodeId directory : request.removed_directories)
     std::erase_if(quotas, [&](const Quota& quota) { return quota.directory == directory; });
@@ -58,7 +58,7 @@ Status change_quotas(ClusterMap& map, const ChangeQuotasRequest& request) {
 Task<> UsageMonitor::watch_counts() {
   for (;; co_await sleep_for(kUsagePollInterval)) {
     // A file whose directory is unknown would not be counted.
-    if (!get_map_().has_link_directories) continue;
+    if (!get_map_().has_link_directories || get_map_().feature_version < kFeatureVersion5) continue;
     const uint64_t generation = get_map_().usage_generation;
     if (generation != 0 && get_map_().counted_usage_generation == generation) continue;
     if (generation != 0 && !co_await request_counts(generation)) continue;

@@ -145,7 +145,7 @@ Task<Result<ReadResponse>> Gateway::execute_request(ReadRequest request) {
 
 Task<Result<WriteResponse>> Gateway::execute_request(WriteRequest request) {
   CO_RETURN_IF_ERROR(check_common_fields(request));
-  if (router_.get_map().feature_version < kFeatureVersion4) request.times.reset();
+  if (router_.get_map().feature_version < kFeatureVersion5) request.times.reset();
   co_return co_await data_path_.write_file(std::move(request));
 }
 
@@ -163,11 +163,11 @@ Task<Result<CreateSessionResponse>> Gateway::execute_request(CreateSessionReques
 
 Task<Status> Gateway::check_acl_support() {
   // The sender may have learned the version from a node with a newer map.
-  if (router_.get_map().feature_version < kFeatureVersion4)
+  if (router_.get_map().feature_version < kFeatureVersion5)
     CO_RETURN_IF_ERROR(co_await map_lease_.confirm_map());
-  if (router_.get_map().feature_version >= kFeatureVersion4) co_return Status();
+  if (router_.get_map().feature_version >= kFeatureVersion5) co_return Status();
   co_return make_error(ErrorCode::kNotSupported,
-                       "ACLs need feature version {}, and the cluster has {}", kFeatureVersion4,
+                       "ACLs need feature version {}, and the cluster has {}", kFeatureVersion5,
                        router_.get_map().feature_version);
 }
 

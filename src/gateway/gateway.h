@@ -109,7 +109,7 @@ class Gateway {
 
   NamespaceReader& get_namespace_reader() { return reader_; }
 
-  // Fails with kNotSupported before feature version 4.
+  // Fails with kNotSupported before feature version 5.
   Task<Status> check_acl_support();
 
  private:

@@ -80,9 +80,9 @@ struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   bool has_truncated_inline_row = false;
   // See metadata/links/link_rows.h. From feature version 4.
   uint32_t link_row_count = 0;
-  // From feature version 4.
+  // From feature version 5.
   std::optional<RewriteAllowance> rewrite_allowance;
-  // Set while a file without links is in the trash, and so not an orphan. From feature version 4.
+  // Set while a file without links is in the trash, and so not an orphan. From feature version 5.
   TrashSequence trash_sequence;
 
   [[nodiscard]] bool is_orphan() const {

@@ -66,7 +66,7 @@ bool encode_inode_attribute(XdrEncoder& encoder, Attribute attribute,
     case Attribute::kSize:
       return write(inode.size);
     case Attribute::kFileSystemId:
-      return write(source.map.cluster_id, source.handle.export_root);
+      return write(source.map.cluster_id, source.handle.get_file_system_id());
     case Attribute::kFileHandle:
       return write(encode_file_handle(source.map.token_key, source.handle));
     case Attribute::kFileId:
@@ -283,7 +283,7 @@ Bitmap get_supported_attributes(uint32_t minor_version, FeatureVersion feature_v
   if (minor_version != kExtendedMinorVersion)
     supported = supported & ~Bitmap{kChangeType, kModeAndUmask, kExtendedAttributeSupport};
   // A client keeps this list when it fails over to a node of the previous release.
-  if (feature_version < kFeatureVersion4) supported = supported & ~Bitmap{kAcl, kModeAndUmask};
+  if (feature_version < kFeatureVersion5) supported = supported & ~Bitmap{kAcl, kModeAndUmask};
   return supported;
 }
 

@@ -128,7 +128,7 @@ class Compound {
   // Makes `handle` the current file. Calls refuse_access if the peer may no longer use it.
   Task<Status> select_file(FileHandle handle);
   // Makes `handle`, which is from get_exports, the current file.
-  void select_export_path(FileHandle handle);
+  void select_export_path(FileHandle handle, HandleVersion version);
   // Returns an entry of the current directory. The root of another export enters that export.
   [[nodiscard]] SelectedFile make_child_file(InodeId inode, FileType type) const;
 
@@ -153,6 +153,9 @@ class Compound {
   Status check_export_is_writable() const;
   // Checks the export and the permissions. `attributes` are of the current file or of its entry.
   Status check_access(const Attributes& attributes, uint8_t access_mask) const;
+  // Adds the present rules of OpenState::authorizing_roots, which only a handle without an export
+  // root has.
+  Task<Status> add_open_rights(const home::OpenState& open, gateway::Authorization& authorization);
 
   std::optional<SelectedFile> current_file;
   std::optional<SelectedFile> saved_file;
@@ -199,6 +202,9 @@ class Compound {
   Task<Result<gateway::Authorization>> authorize_former_root(InodeId export_root);
   // Authorizer::authorize_directory, with retries.
   Task<Result<gateway::Authorization>> search_exports(InodeId directory);
+  // Returns the export of the open that `operations` use, normally without a request to a shard.
+  Task<Result<gateway::Authorization>> authorize_transfer(FileHandle handle,
+                                                          std::span<const Operation> operations);
   // Returns the rights of the client's opens of `handle`.
   Task<Result<gateway::Authorization>> authorize_opens(FileHandle handle, bool has_directory);
 

@@ -32,6 +32,16 @@ bool starts_content_access(const Operation& operation) {
          !find_required_state(operation);
 }
 
+gateway::ExportRights find_needed_rights(const Credentials& credentials,
+                                         std::span<const Operation> operations) {
+  const auto depends_on_rules = [](Opcode opcode) {
+    using enum Opcode;
+    return !is_one_of(opcode, {kGetAttributes, kGetHandle, kReadLink, kCommit});
+  };
+  if (std::ranges::none_of(operations, depends_on_rules, get_opcode)) return {};
+  return {.allows_changes = true, .allows_root = is_affected_by_squashing(credentials)};
+}
+
 }  // namespace
 
 Task<Result<SelectedFile>> Compound::resolve_handle(FileHandle handle) {
@@ -71,18 +81,21 @@ Task<Result<Authorization>> Compound::search_exports(InodeId directory) {
 }
 
 Task<Result<Authorization>> Compound::authorize_directory(FileHandle handle) {
-  const InodeId root = handle.export_root;
+  const std::optional<InodeId> root = handle.find_export_root();
   // Nothing moves inside an exported snapshot.
-  if (is_snapshot_inode(root) && exports_->find_rules(root) != nullptr)
-    co_return exports_->authorize_root(root);
+  if (root && is_snapshot_inode(*root) && exports_->find_rules(*root) != nullptr)
+    co_return exports_->authorize_root(*root);
   Result<Authorization> authorization = co_await search_exports(handle.inode);
-  if (has_error(authorization, ErrorCode::kNotDirectory))
-    co_return co_await authorize_former_root(root);
+  if (has_error(authorization, ErrorCode::kNotDirectory)) {
+    if (!root) co_return Authorization();
+    co_return co_await authorize_former_root(*root);
+  }
   const bool files_may_use_root =
       is_snapshot_inode(handle.inode) || !get_map().has_link_directories;
-  if (!authorization || !files_may_use_root) co_return authorization;
+  if (!authorization || !root || !files_may_use_root) co_return authorization;
   // Otherwise OPEN could truncate a file that the client then cannot write.
-  CO_ASSIGN_OR_RETURN(const Authorization file_authorization, co_await authorize_former_root(root));
+  CO_ASSIGN_OR_RETURN(const Authorization file_authorization,
+                      co_await authorize_former_root(*root));
   if (file_authorization.is_empty()) co_return file_authorization;
   authorization->restrict_grants(file_authorization.select_grant(/*is_change=*/false).rules);
   co_return authorization;
@@ -93,18 +106,21 @@ Task<Result<Authorization>> Compound::authorize_directory(FileHandle handle) {
 Task<Result<Authorization>> Compound::authorize_file(FileHandle handle) {
   const auto operations = std::span(call_.operations).subspan(index_ + 1);
   if (std::ranges::all_of(operations, is_operation_of_open_file)) {
-    CO_ASSIGN_OR_RETURN(Authorization opened, co_await authorize_former_root(handle.export_root));
+    CO_ASSIGN_OR_RETURN(Authorization opened, co_await authorize_transfer(handle, operations));
     if (opened.has_rights({.allows_changes = has_later_operation(Opcode::kWrite)}))
       co_return opened;
   }
+  const gateway::LinkSearchGoal goal{
+      handle.find_export_root(),
+      exports_->limit_rights(find_needed_rights(call_.credentials, operations))};
   const Result<Authorization> linked = co_await retry_transient_errors([&] {
-    return services_.gateway.get_authorizer().authorize_file(*exports_, handle.inode,
-                                                             handle.export_root, start_time_);
+    return services_.gateway.get_authorizer().authorize_file(*exports_, handle.inode, goal,
+                                                             start_time_);
   });
   if (!has_error(linked, ErrorCode::kStaleInode)) CO_RETURN_IF_ERROR(linked);
   Authorization authorization = linked.value_or(Authorization());
   // A link or a further open must not prolong what only an open allows.
-  if (authorization.has_root(handle.export_root) || has_later_operation(Opcode::kLink) ||
+  if (goal.is_reached(authorization) || has_later_operation(Opcode::kLink) ||
       (!authorization.is_empty() && std::ranges::any_of(operations, starts_content_access))) {
     co_return authorization;
   }
@@ -114,9 +130,42 @@ Task<Result<Authorization>> Compound::authorize_file(FileHandle handle) {
   co_return authorization;
 }
 
+Task<Result<Authorization>> Compound::authorize_transfer(FileHandle handle,
+                                                         std::span<const Operation> operations) {
+  if (const auto root = handle.find_export_root()) co_return co_await authorize_former_root(*root);
+  std::optional<NfsStateId> state;
+  for (const Operation& operation : operations) {
+    if (!state) state = find_required_state(operation);
+  }
+  if (!state || state->inode != handle.inode) co_return Authorization();
+  OpenExportCache& cache = services_.node.open_exports;
+  std::optional<InodeId> root = cache.find_root(get_client(), *state);
+  if (!root) {
+    CO_ASSIGN_OR_RETURN(const auto opens, co_await call_home(home::ListOpensRequest{
+                                              get_client(), handle.inode, state->number}));
+    if (opens.empty() || opens.front().authorizing_roots.empty()) co_return Authorization();
+    root = opens.front().authorizing_roots.back();
+    cache.store_root(get_client(), *state, *root);
+  }
+  co_return co_await authorize_former_root(*root);
+}
+
 Task<Result<Authorization>> Compound::authorize_opens(FileHandle handle, bool has_directory) {
+  if (!handle.find_export_root()) {
+    CO_ASSIGN_OR_RETURN(std::vector<home::OpenState> opens,
+                        co_await call_home(home::ListOpensRequest{get_client(), handle.inode}));
+    Authorization authorization;
+    for (home::OpenState& open : opens) {
+      if (!has_directory) {
+        for (const auto& grant : exports_->get_grants())
+          open.authorizing_roots.push_back(grant.root);
+      }
+      CO_RETURN_IF_ERROR(co_await add_open_rights(open, authorization));
+    }
+    co_return authorization;
+  }
   home::HasOpenRequest request{get_client(), handle.inode};
-  if (get_map().feature_version >= kFeatureVersion4) request.export_root = handle.export_root;
+  if (get_map().feature_version >= kFeatureVersion5) request.export_root = handle.export_root;
   for (const uint32_t access : {kNfsShareWrite, kNfsShareRead}) {
     request.share_access = access;
     CO_ASSIGN_OR_RETURN(const bool is_open, co_await call_home(request));
@@ -130,6 +179,17 @@ Task<Result<Authorization>> Compound::authorize_opens(FileHandle handle, bool ha
     co_return opened;
   }
   co_return Authorization();
+}
+
+Task<Status> Compound::add_open_rights(const home::OpenState& open, Authorization& authorization) {
+  ExportRules restrictions = kUnrestrictedRules;
+  restrictions.is_read_only = (open.mode.access & kNfsShareWrite) == 0;
+  for (const InodeId root : open.authorizing_roots) {
+    CO_ASSIGN_OR_RETURN(Authorization opened, co_await authorize_former_root(root));
+    opened.restrict_grants(restrictions);
+    authorization.add_grants(opened.get_grants());
+  }
+  co_return Status();
 }
 
 InodeId Compound::get_export_root() const {

@@ -16,8 +16,9 @@ Task<Status> Compound::select_file(FileHandle handle) {
   co_return Status();
 }
 
-void Compound::select_export_path(FileHandle handle) {
+void Compound::select_export_path(FileHandle handle, HandleVersion version) {
   current_file = {.handle = handle, .authorization = exports_->authorize_root(handle.export_root)};
+  current_file->handle.assign_version(version);
 }
 
 // An entry inherits the export root of its parent's handle, which is also its file system id. It
@@ -28,6 +29,7 @@ SelectedFile Compound::make_child_file(InodeId inode, FileType type) const {
                      .authorization = current_file->authorization};
   child.handle.snapshot_epoch = parent.snapshot_epoch;
   if (is_snapshot_directory(parent.inode)) {
+    child.handle.export_root = parent.find_export_root().value_or(get_export_root());
     const auto& snapshots = get_map().snapshot_catalog.snapshots;
     const auto snapshot = std::ranges::find(snapshots, get_snapshot_tag(inode), &SnapshotInfo::tag);
     // The handles of a snapshot from before feature version 3 must not change.
@@ -42,6 +44,7 @@ SelectedFile Compound::make_child_file(InodeId inode, FileType type) const {
     child.handle.snapshot_origin =
         is_snapshot_directory(inode) ? parent.inode : parent.snapshot_origin;
   }
+  child.handle.assign_version(parent.version);
   return child;
 }
 

@@ -33,6 +33,7 @@ class ExportView : public gateway::ExportSet {
  public:
   ExportView(const ClusterMap& map, std::string_view peer_address);
 
+  // This handle and those of the pseudo-directories' entries have HandleVersion::kPerExport.
   [[nodiscard]] const FileHandle& get_root() const { return root_; }
   // Returns nullptr if `id` leads to none of the peer's exports.
   [[nodiscard]] const PseudoDirectory* find_pseudo_directory(InodeId id) const;

@@ -1,6 +1,7 @@
 // File handles. Each carries a MAC, so a client can only use the handles that it was given.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -11,9 +12,20 @@
 
 namespace reelfs::nfs {
 
+// An entry has the version of its directory's handle, so the handles of a mount never change.
+enum class HandleVersion : uint8_t {
+  // An inode has a handle in each export, and each export has its own file system id.
+  kPerExport = 1,
+  // A live inode has one handle. Only the mounts that a node of feature version 4 began have it.
+  kPerInode = 2,
+};
+
+// The export_root of a live inode with HandleVersion::kPerInode.
+inline constexpr InodeId kAnyExportRoot{UINT64_MAX};
+
 struct FileHandle {
-  // The root of the export through which the inode was reached. InodeId() for a pseudo-directory,
-  // which only leads to exports.
+  // The root of the export through which the inode was reached, or kAnyExportRoot. InodeId() for a
+  // pseudo-directory, which only leads to exports.
   InodeId export_root;
   InodeId inode;
   FileType type = FileType::kDirectory;
@@ -22,8 +34,19 @@ struct FileHandle {
   InodeId snapshot_origin;
   // Set in a snapshot of feature version 3 or later. Unlike the tag of `inode`, it is never reused.
   SnapshotEpoch snapshot_epoch;
+  HandleVersion version = HandleVersion::kPerExport;
 
   [[nodiscard]] bool is_pseudo_directory() const { return export_root == InodeId(); }
+  [[nodiscard]] std::optional<InodeId> find_export_root() const {
+    return export_root == kAnyExportRoot ? std::nullopt : std::optional(export_root);
+  }
+  // Returns the minor number of the file system id.
+  [[nodiscard]] InodeId get_file_system_id() const {
+    return version == HandleVersion::kPerExport || is_pseudo_directory() ? export_root
+                                                                         : kAnyExportRoot;
+  }
+  // Also removes the export root if `new_version` needs none.
+  void assign_version(HandleVersion new_version);
   friend bool operator==(const FileHandle&, const FileHandle&) = default;
 };
 

@@ -6,6 +6,7 @@
 #include "nfs/back_channels.h"
 #include "nfs/listing_table.h"
 #include "nfs/mutation_timeouts.h"
+#include "nfs/open_export_cache.h"
 #include "nfs/owner_names.h"
 #include "nfs/slot_epochs.h"
 #include "runtime/process.h"
@@ -25,6 +26,7 @@ struct NodeServices {
   const gateway::GroupLookup look_up_groups;
   const OwnerLookup look_up_owner;
   ListingTable listings;
+  OpenExportCache open_exports;
   BackChannelDirectory back_channels;
   SlotEpochDirectory slot_epochs;
   RaisedTimeouts raised_timeouts;

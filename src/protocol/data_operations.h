@@ -18,7 +18,7 @@ struct OpenResponse {
   OpenToken token;
   // The whole content, if read access was requested and the file is empty or inline.
   std::optional<Bytes> content;
-  // At attributes.change_counter. False before feature version 4, and for release 0.4.0.
+  // At attributes.change_counter. False before feature version 5, and for earlier releases.
   bool lacks_extended_attributes = false;
 };
 
@@ -168,7 +168,7 @@ struct WriteRequest {
   // the data must be sent in `data`.
   std::vector<std::string> upload_receipts;
   // Set in the same commit, after the data. The write does not depend on whether they are allowed.
-  // Requires feature version 4.
+  // Requires feature version 5.
   std::optional<WriteTimes> times;
 };
 

@@ -113,7 +113,7 @@ struct FileSystemUsage {
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
   uint64_t inode_count = 0;
-  // Set if a quota limits the entries. Not sent to release 0.4.0.
+  // Set if a quota limits the entries. Not sent to older releases.
   std::optional<uint64_t> free_inode_count;
 };
 

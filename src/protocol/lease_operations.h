@@ -29,7 +29,7 @@ enum class LeaseScope : uint8_t {
   // Its permissions, and that LeaseKey::name does not exist.
   kAbsence,
   // That no directory moves into or out of its subtree. Only gateways hold it, from feature
-  // version 4.
+  // version 5.
   kSubtree,
 };
 
@@ -86,7 +86,7 @@ struct RecallBatch {
   // The number of earlier recalls.
   uint64_t first_index = 0;
   std::vector<LeaseKey> keys;
-  // Only in the response to a renewal, from feature version 4. Not sent to release 0.4.0.
+  // Only in the response to a renewal, from feature version 5. Not sent to older releases.
   std::optional<LeaseRegistration> registration;
 };
 

@@ -89,6 +89,10 @@ bool is_private_to_owner(const Permissions& permissions) {
   return (rights.group | rights.others) == 0;
 }
 
+bool is_affected_by_squashing(const Credentials& credentials) {
+  return credentials.user == kRootUser || is_group_member(credentials, GroupId());
+}
+
 void squash_root(Credentials& credentials) {
   if (credentials.user == kRootUser) credentials.user = UserId(kAnonymousId);
   if (credentials.group == GroupId()) credentials.group = GroupId(kAnonymousId);

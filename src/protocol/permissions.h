@@ -20,7 +20,7 @@ struct Permissions {
   uint16_t mode = 0;
   UserId user;
   GroupId group;
-  // From feature version 4.
+  // From feature version 5.
   InodeAcls acls;
 
   friend bool operator==(const Permissions&, const Permissions&) = default;
@@ -72,6 +72,8 @@ Status check_access(const Credentials& credentials, const Permissions& permissio
 [[nodiscard]] bool is_granted_to_everyone(const Permissions& permissions, uint8_t access_mask);
 // True if check_access grants nothing except to the owner and to root.
 [[nodiscard]] bool is_private_to_owner(const Permissions& permissions);
+// True if squash_root changes `credentials`.
+[[nodiscard]] bool is_affected_by_squashing(const Credentials& credentials);
 // Replaces user and group 0 by kAnonymousId.
 void squash_root(Credentials& credentials);
 // Accepts any 1 to 255 bytes without '/' and NUL, other than "." and "..".

@@ -65,7 +65,7 @@ struct CloseSessionRequest {
 
 // Makes the sender's certificate that of the session, which then outlasts the revocation of the
 // previous one. Fails with kUnauthenticated unless the two have the same name, role and export.
-// Release 0.4.0 lacks it.
+// Releases before 0.5.0 lack it.
 struct AdoptSessionRequest {
   static constexpr MethodId kMethod{380};
   using Response = rpc::Empty;
@@ -83,7 +83,7 @@ struct NodeDirectory {
   // For each shard, the index in `addresses` of its preferred leader.
   std::vector<uint32_t> leader_indexes;
   HashKey name_hash_key{};
-  // Not sent to release 0.4.0, which then mispredicts the shards of names with capital letters.
+  // Not sent to older releases, which then mispredict the shards of names with capital letters.
   NameHashVersion name_hash_version = NameHashVersion::kCaseSensitive;
 };
 
@@ -94,7 +94,7 @@ struct ListNodesRequest {
 };
 
 // A one-way message that a demoted or stopping node sends for each request, which it still serves.
-// The client prefers the other nodes for `duration`. Not sent to release 0.4.0.
+// The client prefers the other nodes for `duration`. Not sent to older releases.
 struct AvoidNodeNotice {
   static constexpr MethodId kMethod{390};
 
@@ -110,9 +110,9 @@ struct ClusterFeatures {
   bool has_leases = false;
   // A sequential writer uploads aligned pieces of this size.
   uint32_t upload_size = 0;
-  // The low bits of the cluster's id. 0 before feature version 4.
+  // The low bits of the cluster's id. 0 before feature version 4, and for release 0.4.0.
   uint32_t fingerprint = 0;
-  // True from feature version 4. Release 0.4.0 gets neither this nor the fingerprint.
+  // True from feature version 5. Not sent to older releases.
   bool has_acls = false;
 };
 

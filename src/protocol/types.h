@@ -159,7 +159,7 @@ struct Attributes {
   bool has_partial_times = false;
   // Set for a client that is limited to a subdirectory.
   Capability capability;
-  // From feature version 4.
+  // From feature version 5.
   InodeAcls acls;
 };
 

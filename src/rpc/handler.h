@@ -29,9 +29,9 @@ struct CallContext {
   // the peer's requests. A clock that stops, as in a paused virtual machine, thereby restarts it.
   TimePoint clock_agreement_time = TimePoint::max();
 
-  // True for a request of release 0.4.0, which refuses a response with a field of a later one.
+  // True for a request of a release before 0.5.0, which refuses a response with a newer field.
   [[nodiscard]] bool is_from_previous_release() const {
-    return transport_version == kOldestTransportVersion;
+    return transport_version < kNewestTransportVersion;
   }
 };
 

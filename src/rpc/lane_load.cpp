@@ -22,9 +22,9 @@ uint8_t LaneLoad::get_interactive_hops(const Connection& connection, const Event
   const TimePoint now = loop.get_time();
   uint8_t hop_count = kMaximumInteractiveHopCount;
   while (hop_count > 0 && now >= report_end_times_[hop_count - 1]) --hop_count;
-  // Release 0.4.0 closes the connection at such a frame. The handshake reveals the peer's release.
+  // Releases before 0.5.0 close the connection at such a frame. The handshake reveals the release.
   if (hop_count == 0 || connection.get_peer_identity().name.empty() ||
-      connection.get_transport_version() == kOldestTransportVersion)
+      connection.get_transport_version() < kNewestTransportVersion)
     return 0;
   return hop_count;
 }

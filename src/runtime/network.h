@@ -20,7 +20,9 @@ inline constexpr size_t kMaximumFrameSize = size_t{16} << 20;
 // See docs/formats/transport.md.
 using TransportVersion = StrongId<struct TransportVersionTag, uint32_t>;
 inline constexpr TransportVersion kOldestTransportVersion{1};
-inline constexpr TransportVersion kNewestTransportVersion{2};
+// That of the release with feature version 4.
+inline constexpr TransportVersion kTransportVersion2{2};
+inline constexpr TransportVersion kNewestTransportVersion{3};
 
 // Ordered by privilege.
 enum class PeerRole : uint8_t { kClient, kAdministrator, kNode };

@@ -134,10 +134,10 @@ Task<NodeStatus> NodeAgent::collect_status() {
       write_limiter_.update_reported_bytes(status.disk_usage.available_bytes);
   status.disk_report = disk_report;
   write_limiter_.record_replicas(status.replicas, get_loop().get_time());
-  if (router_.get_map().feature_version >= kFeatureVersion4) {
+  if (router_.get_map().feature_version >= kFeatureVersion4)
     status.write_limit = write_limiter_.get_own_limit();
+  if (router_.get_map().feature_version >= kFeatureVersion5)
     status.health = health_.get_health(get_loop().get_time());
-  }
   status.scrub = context_.chunk_store->get_scrub_log().get_status(get_loop().get_wall_time());
   context_.statistics.set_value(status);
   co_return status;

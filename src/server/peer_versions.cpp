@@ -8,8 +8,13 @@ namespace reelfs::server {
 namespace {
 
 constexpr Duration kVersionQueryTimeout = 2s;
-// That of the first release with kFeatureVersion4.
-constexpr TransportVersion kTransportOfFeatureVersion4{2};
+
+// The transport version does not distinguish release 0.4.0 from earlier ones, but a map of version
+// 3 does.
+TransportVersion get_minimum_transport_version(FeatureVersion version) {
+  if (version == kFeatureVersion3) return kOldestTransportVersion;
+  return version < kFeatureVersion5 ? kTransportVersion2 : kNewestTransportVersion;
+}
 
 Task<Status> check_node_is_stopped_or_upgraded(rpc::Endpoint& endpoint, const NodeInfo& node,
                                                FeatureVersion stored_version) {
@@ -30,11 +35,8 @@ Task<Status> check_node_is_stopped_or_upgraded(rpc::Endpoint& endpoint, const No
 }  // namespace
 
 Status check_peer_version(const ClusterMap& map, const Connection& connection) {
-  // The transport version does not distinguish release 0.4.0 from earlier ones, but a map of
-  // version 3 does.
-  if (map.feature_version == kFeatureVersion3 ||
-      connection.get_peer_identity().role != PeerRole::kNode ||
-      connection.get_transport_version() >= kTransportOfFeatureVersion4) {
+  if (connection.get_peer_identity().role != PeerRole::kNode ||
+      connection.get_transport_version() >= get_minimum_transport_version(map.feature_version)) {
     return {};
   }
   return make_error(ErrorCode::kUnavailable,

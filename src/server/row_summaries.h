@@ -1,6 +1,6 @@
 // The part of fsck that runs on the leader of each shard. It checks what one page of rows can show,
 // and reduces an ordinary file to the few bytes that must be compared with other shards.
-// The requests exist from feature version 4. See journal/design/fsck.md.
+// The requests exist from feature version 5. See journal/design/fsck.md.
 #pragma once
 
 #include <optional>

@@ -136,15 +136,15 @@ struct ClusterMap {
   // True from a forced recovery until the link counts have been repaired. An inode without links
   // can have an entry meanwhile, so none is reclaimed. From feature version 4.
   bool awaits_link_repair = false;
-  // Never changes. kCaseFolded in a cluster that was created with feature version 4.
+  // Never changes. kCaseFolded in a cluster that was created with feature version 5.
   NameHashVersion name_hash_version = NameHashVersion::kCaseSensitive;
-  // Each rise makes the shards discard their usage rows and count again. From feature version 4.
+  // Each rise makes the shards discard their usage rows and count again. From feature version 5.
   uint64_t usage_generation = 0;
   // The last usage_generation that every shard has finished counting.
   uint64_t counted_usage_generation = 0;
-  // Sorted by directory. From feature version 4.
+  // Sorted by directory. From feature version 5.
   std::vector<Quota> quotas;
-  // How long removed files can be restored. From feature version 4. It is 0, which turns the trash
+  // How long removed files can be restored. From feature version 5. It is 0, which turns the trash
   // off, until `reelfs trash set`, because a trash makes writes to a full cluster wait for minutes.
   // Turn it on unless the cluster is often full. See journal/design/trash.md.
   Duration trash_retention{};

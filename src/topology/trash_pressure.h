@@ -1,5 +1,5 @@
 // What the shards and the controller exchange so that the trash yields its space to writes. From
-// feature version 4. See journal/design/trash.md.
+// feature version 5. See journal/design/trash.md.
 #pragma once
 
 #include <cstdint>

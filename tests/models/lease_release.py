@@ -117,7 +117,7 @@ def list_registry_steps(state: State, variant: str) -> Iterator[State]:
             confirmed = send_message(state, "confirmed", timer)._replace(
                 registry_timer=max(state.registry_timer, timer))
             yield confirmed._replace(listed_timer=max(state.listed_timer, timer))
-            # Before feature version 4.
+            # Before feature version 5.
             yield confirmed._replace(unlisted_timer=max(state.unlisted_timer, timer))
         elif name == "holder_release":
             yield state._replace(listed_timer=0)

@@ -164,7 +164,7 @@ class Scenario {
   }
 
   Status start_trash_administrator() {
-    if (cluster_.get_admin_connection().get_map().feature_version < kFeatureVersion4) return {};
+    if (cluster_.get_admin_connection().get_map().feature_version < kFeatureVersion5) return {};
     RETURN_IF_ERROR(set_trash_retention(cluster_, TrashCheck::kRetention));
     const SimulatedClient client = cluster_.start_client();
     trash_check_ = &client.process.create_object<TrashCheck>(cluster_, client);

@@ -56,7 +56,7 @@ void Context::begin_phase(std::string name) {
 }
 
 bool Context::can_use_summaries() const {
-  return connection_.get_map().feature_version >= kFeatureVersion4 &&
+  return connection_.get_map().feature_version >= kFeatureVersion5 &&
          !should_force_path("fsck.read_whole_rows");
 }
 

@@ -114,9 +114,9 @@ Task<Result<MapVersion>> Leader::handle_request(RecountUsageRequest request) {
 
 Task<Result<MapVersion>> Leader::handle_request(SetTrashRetentionRequest request) {
   const auto set_retention = [&request](ClusterMap& map) -> Status {
-    if (map.feature_version < kFeatureVersion4)
+    if (map.feature_version < kFeatureVersion5)
       return make_error(ErrorCode::kNotSupported,
-                        "the trash needs feature version 4; finish the upgrade");
+                        "the trash needs feature version 5; finish the upgrade");
     if (request.retention < Duration())
       return make_error(ErrorCode::kInvalidArgument, "the retention must not be negative");
     map.trash_retention = request.retention;

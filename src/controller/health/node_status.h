@@ -21,7 +21,7 @@ struct ReplicaStatus {
   bool is_serving = false;
   // An estimate.
   uint64_t byte_count = 0;
-  // Of a leader. From feature version 4.
+  // Of a leader. From feature version 5.
   TrashSize trash;
 };
 
@@ -94,7 +94,7 @@ struct NodeStatus {
   uint64_t file_system_id = 0;
   // What its own disk needs. From feature version 4.
   WriteLimit write_limit;
-  // From feature version 4.
+  // From feature version 5.
   NodeHealth health;
 
   // The sums over the metadata disk and the data disks.

@@ -162,8 +162,10 @@ Result<ClusterMap> create_initial_map(const ClusterSpecification& specification)
   map.data_lane_count = specification.data_lane_count;
   map.feature_version = specification.feature_version;
   map.has_link_directories = map.feature_version >= kFeatureVersion4;
-  if (map.has_link_directories) map.usage_generation = map.counted_usage_generation = 1;
-  if (map.feature_version >= kFeatureVersion4) map.name_hash_version = NameHashVersion::kCaseFolded;
+  if (map.feature_version >= kFeatureVersion5) {
+    map.usage_generation = map.counted_usage_generation = 1;
+    map.name_hash_version = NameHashVersion::kCaseFolded;
+  }
   map.erasure_code = specification.erasure_code;
   map.replica_count = specification.replica_count;
   map.shards_per_node = specification.shards_per_node;

@@ -136,7 +136,7 @@ Task<Status> adopt_offered_session(MountState& state, const HandoverOffer& offer
                          offer.command.config_path, describe_error(status.error()));
   }
   if (has_error(status, ErrorCode::kNotSupported))
-    co_return make_error(status.error().code, "the cluster has nodes of release 0.4.0");
+    co_return make_error(status.error().code, "the cluster has nodes of a release before 0.5.0");
   if (!status) {
     co_return make_error(status.error().code, "the new daemon cannot continue the session: {}",
                          describe_error(status.error()));

@@ -65,6 +65,13 @@ Status Authorization::check_access(const Credentials& credentials, const Resolve
 void ExportSet::add_export(const ExportGrant& grant) {
   grants_.push_back(grant);
   restrict_rules(strictest_rules_, grant.rules);
+  available_rights_.allows_changes |= !grant.rules.is_read_only;
+  available_rights_.allows_root |= !grant.rules.squashes_root;
+}
+
+ExportRights ExportSet::limit_rights(ExportRights rights) const {
+  return {rights.allows_changes && available_rights_.allows_changes,
+          rights.allows_root && available_rights_.allows_root};
 }
 
 bool ExportSet::has_only_root_export() const {

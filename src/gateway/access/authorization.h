@@ -79,6 +79,8 @@ class ExportSet {
   [[nodiscard]] bool is_empty() const { return grants_.empty(); }
   // Has each restriction that some export has.
   [[nodiscard]] const ExportRules& get_strictest_rules() const { return strictest_rules_; }
+  // Returns those of `rights` that some export has.
+  [[nodiscard]] ExportRights limit_rights(ExportRights rights) const;
   // True if the only export is that of the whole file system.
   [[nodiscard]] bool has_only_root_export() const;
   // Includes the refused roots.
@@ -94,6 +96,7 @@ class ExportSet {
   absl::InlinedVector<ExportGrant, 1> grants_;
   std::vector<InodeId> refused_roots_;
   ExportRules strictest_rules_ = kUnrestrictedRules;
+  ExportRights available_rights_;
 };
 
 }  // namespace reelfs::gateway

@@ -38,21 +38,21 @@ Task<Result<Authorization>> Authorizer::authorize_directory(
   co_return exports.authorize_root(*root);
 }
 
-// A file may have left a directory before that was moved or removed. A result without `export_root`
+// A file may have left a directory before that was moved or removed. A result short of `goal`
 // is therefore final only if the next attempt finds no new directory, or the same exports.
 Task<Result<Authorization>> Authorizer::authorize_file(const ExportSet& exports, InodeId inode,
-                                                       InodeId export_root,
+                                                       LinkSearchGoal goal,
                                                        TimePoint earliest_confirmation) {
   if (exports.has_only_root_export()) co_return exports.authorize_root(kRootInode);
-  FileQuery query{exports, inode, export_root, earliest_confirmation};
+  FileQuery query{exports, inode, goal, earliest_confirmation};
   Authorization previous;
   for (int attempt = 0; attempt < kLinkSearchAttemptCount; ++attempt) {
     const size_t directory_count = query.directories.size();
     Result<Authorization> result = co_await authorize_links(query);
     if (!has_error(result, ErrorCode::kStaleInode)) CO_RETURN_IF_ERROR(result);
     Authorization current = result.value_or(Authorization());
-    if (current.has_root(export_root)) {
-      current.restrict_grants(*exports.find_rules(export_root));
+    if (goal.is_reached(current)) {
+      if (goal.export_root) current.restrict_grants(*exports.find_rules(*goal.export_root));
       co_return current;
     }
     if (query.directories.size() == directory_count ||
@@ -84,7 +84,7 @@ Task<Result<metadata::LinkPage>> Authorizer::read_links(InodeId inode, LinkId fi
 Task<Result<Authorization>> Authorizer::authorize_links(FileQuery& query) {
   Authorization authorization;
   bool has_directory = false;
-  for (std::optional link = LinkId(); link && !authorization.has_root(query.export_root);) {
+  for (std::optional link = LinkId(); link && !query.goal.is_reached(authorization);) {
     CO_ASSIGN_OR_RETURN(const metadata::LinkPage page, co_await read_links(query.inode, *link));
     std::vector<Task<>> searches;
     for (const InodeId directory : page.directories) {
@@ -107,9 +107,12 @@ Task<Result<Authorization>> Authorizer::authorize_links(FileQuery& query) {
 
 Task<> Authorizer::authorize_link_directory(FileQuery& query, InodeId directory) {
   Result<Authorization>& result = query.directories.at(directory);
-  result = co_await authorize_directory(query.exports,
-                                        directory == InodeId() ? query.export_root : directory,
-                                        query.earliest_confirmation);
+  if (const auto searched = directory == InodeId() ? query.goal.export_root : directory) {
+    result = co_await authorize_directory(query.exports, *searched, query.earliest_confirmation);
+    co_return;
+  }
+  result->add_grants(query.exports.get_grants());
+  result->restrict_grants(query.exports.get_strictest_rules());
 }
 
 }  // namespace reelfs::gateway

@@ -10,6 +10,19 @@
 
 namespace reelfs::gateway {
 
+// Says where a search of a file's links ends.
+struct LinkSearchGoal {
+  // At a link in this export, whose restrictions then apply to all. An unrecorded link is in it.
+  // Without a root, that link is in every export, with the restrictions of all.
+  std::optional<InodeId> export_root;
+  // Without `export_root`, at the first links that grant these.
+  ExportRights rights;
+
+  [[nodiscard]] bool is_reached(const Authorization& authorization) const {
+    return export_root ? authorization.has_root(*export_root) : authorization.has_rights(rights);
+  }
+};
+
 // Finds the exports around an inode, for every front end of one lane. A result is empty if the
 // inode is outside `exports`, which must outlive the task.
 class Authorizer {
@@ -27,11 +40,10 @@ class Authorizer {
   Task<Result<Authorization>> authorize_directory(const ExportSet& exports, InodeId directory,
                                                   std::optional<TimePoint> earliest_confirmation);
 
-  // Returns the exports around the links of the live `inode`. The search ends at a link in the
-  // export at `export_root`, whose restrictions then apply to all. An unrecorded link is in that.
+  // Returns the exports around the links of the live `inode`, or as many as `goal` needs.
   // Fails with kStaleInode if `inode` is reclaimed, or the directory of its last link was removed.
   Task<Result<Authorization>> authorize_file(const ExportSet& exports, InodeId inode,
-                                             InodeId export_root, TimePoint earliest_confirmation);
+                                             LinkSearchGoal goal, TimePoint earliest_confirmation);
 
   // A front end refuses a mutation only through this, because an export may have allowed another
   // copy of it. Succeeds if that copy has succeeded, whose reply the mutation then replays.
@@ -46,7 +58,7 @@ class Authorizer {
   struct FileQuery {
     const ExportSet& exports;
     InodeId inode;
-    InodeId export_root;
+    LinkSearchGoal goal;
     TimePoint earliest_confirmation;
     LinkAuthorizations directories;
   };

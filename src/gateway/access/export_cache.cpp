@@ -21,7 +21,7 @@ constexpr Duration kConfirmationRenewalPeriod = 30min;
 }  // namespace
 
 std::shared_ptr<ExportCache::Table> ExportCache::find_table(const ExportSet& exports) {
-  if (router_.get_map().feature_version < kFeatureVersion4) return nullptr;
+  if (router_.get_map().feature_version < kFeatureVersion5) return nullptr;
   if (!broker_.is_registered()) {
     broker_.request_confirmation();
     return nullptr;
@@ -64,7 +64,7 @@ Task<bool> ExportCache::confirm_table(const ExportSet& exports, const Table& tab
 TimePoint ExportCache::use_recent_confirmation(TimePoint clock_agreement_time) {
   const TimePoint now = get_loop().get_time();
   renewal_end_time_ = now + kConfirmationRenewalPeriod;
-  if (renewals_.is_empty() && router_.get_map().feature_version >= kFeatureVersion4)
+  if (renewals_.is_empty() && router_.get_map().feature_version >= kFeatureVersion5)
     renewals_.spawn_task(renew_confirmations());
   if (is_bug_planted("export_cache.ignores_expiry")) return clock_agreement_time;
   const TimePoint expired_start_time = now - kMaximumConfirmationAge;

@@ -76,7 +76,7 @@ Task<Result<RecallBatch>> LeaseBroker::renew_lease(RenewLeaseRequest request,
   if (is_bug_planted("lease.renewal_omits_recalls"))
     co_return RecallBatch{holder.recalls.epoch, holder.recalls.first_index};
   RecallBatch batch = holder.recalls;
-  if (router_.get_map().feature_version >= kFeatureVersion4)
+  if (router_.get_map().feature_version >= kFeatureVersion5)
     batch.registration = {id_.registry_shard, id_.incarnation.value};
   co_return batch;
 }
@@ -209,7 +209,7 @@ Task<> LeaseBroker::run_confirmations() {
     if (!next_confirmation_) co_await renewal_arrivals_.wait();
     const auto confirmation = std::exchange(next_confirmation_, std::nullopt).value();
     std::optional holders = std::exchange(renewing_holders_, {});
-    if (router_.get_map().feature_version < kFeatureVersion4) holders.reset();
+    if (router_.get_map().feature_version < kFeatureVersion5) holders.reset();
     has_waiting_read_ = false;
     // A confirmation would replace the released registration.
     if (is_stopping_) {

@@ -1,4 +1,5 @@
-// Responses for clients of release 0.4.0, which cannot decode an ACL. See journal/design/acls.md.
+// Responses for clients before release 0.5.0, which cannot decode an ACL. See
+// journal/design/acls.md.
 #pragma once
 
 #include "protocol/acl.h"

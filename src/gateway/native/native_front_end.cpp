@@ -47,15 +47,16 @@ Task<Result<Response>> convert_for_previous_release(Task<Result<Response>> task)
 
 Task<Result<ClusterFeatures>> get_cluster_features(const ShardRouter& router,
                                                    rpc::CallContext call) {
-  const bool uses_version_4 =
-      router.get_map().feature_version >= kFeatureVersion4 && !call.is_from_previous_release();
+  const FeatureVersion version = router.get_map().feature_version;
+  const bool has_fingerprint =
+      version >= kFeatureVersion4 && call.transport_version >= kTransportVersion2;
   co_return ClusterFeatures{
       .has_wide_times = true,
       .has_held_directories = true,
       .has_leases = true,
       .upload_size = select_upload_size(router.get_map()),
-      .fingerprint = uses_version_4 ? static_cast<uint32_t>(router.get_map().cluster_id.value) : 0,
-      .has_acls = uses_version_4};
+      .fingerprint = has_fingerprint ? static_cast<uint32_t>(router.get_map().cluster_id.value) : 0,
+      .has_acls = version >= kFeatureVersion5 && !call.is_from_previous_release()};
 }
 
 // Returns the part of a request that is measured.
@@ -128,7 +129,7 @@ Task<Status> check_inode_is_exported(Authorizer& authorizer, const ClientAccess&
   const ExportSet& exports = access.get_exports();
   const TimePoint earliest_confirmation = find_earliest_confirmation(authorizer, call);
   Task<Result<Authorization>> search =
-      is_file ? authorizer.authorize_file(exports, inode, access.get_export_root(),
+      is_file ? authorizer.authorize_file(exports, inode, {access.get_export_root()},
                                           earliest_confirmation)
               : authorizer.authorize_directory(exports, inode, earliest_confirmation);
   const Result<Authorization> authorization = co_await search;

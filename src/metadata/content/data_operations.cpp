@@ -93,7 +93,7 @@ Task<Result<FileLayout>> read_layout(ShardLeader& leader, ReadLayoutRequest requ
         RETURN_IF_ERROR(check_regular_file(row.type));
         FileLayout layout{make_attributes(request.inode, row)};
         if (request.is_inline_only &&
-            leader.get_router().get_map().feature_version >= kFeatureVersion4) {
+            leader.get_router().get_map().feature_version >= kFeatureVersion5) {
           layout.link_directory = row.link_directory;
           layout.lacks_extended_attributes = !row.has_extended_attributes;
         }

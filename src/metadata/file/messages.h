@@ -11,7 +11,7 @@ namespace reelfs::metadata::file {
 struct FileLayout {
   Attributes attributes;
   RangeLayout range;
-  // Both are set from feature version 4, and only for is_inline_only. See InodeRow.
+  // Both are set from feature version 5, and only for is_inline_only. See InodeRow.
   InodeId link_directory;
   bool lacks_extended_attributes = false;
 };

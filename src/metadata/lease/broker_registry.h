@@ -32,7 +32,7 @@ class BrokerRegistry {
     [[nodiscard]] TimePoint compute_holder_expiry() const;
 
     TimePoint expiry;
-    // Of the holders that are not known: those of an earlier leader, or of a broker of 0.4.0.
+    // Of the holders that are not known: those of an earlier leader, or of a broker before 0.5.0.
     TimePoint unlisted_expiry;
     absl::flat_hash_map<LeaseHolderId, TimePoint> holder_expiries;
     TimePoint next_pruning_time;

@@ -265,7 +265,7 @@ Task<typename Request::Response> LeaseTable::call_or_fence_broker(BrokerId broke
   FenceBrokerRequest fence{
       .broker = broker,
       .awaits_only_holders =
-          awaits_only_holders && router.get_map().feature_version >= kFeatureVersion4};
+          awaits_only_holders && router.get_map().feature_version >= kFeatureVersion5};
   std::optional<Duration> remaining_time;
   bool has_failed = false;
   bool has_restarted = false;

@@ -28,7 +28,7 @@ struct ConfirmBrokerRequest {
   using Response = BrokerIncarnation;
 
   BrokerId broker;
-  // The holders of those renewals, from feature version 4. If absent, they cannot release early.
+  // The holders of those renewals, from feature version 5. If absent, they cannot release early.
   std::optional<std::vector<LeaseHolderId>> holders;
 };
 
@@ -50,10 +50,10 @@ struct FenceBrokerRequest {
   BrokerId broker;
   bool is_forced = false;
   // Set by the broker itself, once no client can use any of its keys again. The remaining time then
-  // becomes zero. A leader of release 0.4.0 refuses it, and the leases expire as after a failure.
+  // becomes zero. A leader before 0.5.0 refuses it, and the leases expire as after a failure.
   bool is_released = false;
   // Counts only the leases of clients that have not released them. The gateway itself may use its
-  // keys for longer. From feature version 4.
+  // keys for longer. From feature version 5.
   bool awaits_only_holders = false;
 };
 
@@ -99,7 +99,7 @@ struct LeaseInodeRequest {
   KeyRequest key_request;
 };
 
-// Requests the LeaseScope::kSubtree key, also of a removed directory. From feature version 4.
+// Requests the LeaseScope::kSubtree key, also of a removed directory. From feature version 5.
 struct LeaseSubtreeRequest {
   static constexpr MethodId kMethod{710};
   using Response = GrantOutcome;

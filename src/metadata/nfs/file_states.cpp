@@ -145,6 +145,10 @@ Result<AddOpenResponse> FileStates::add_open(const AddOpenRequest& request) {
   advance_sequence(open->id);
   open->mode.access |= request.mode.access;
   open->mode.deny |= request.mode.deny;
+  if (const auto root = request.authorizing_root;
+      root && std::ranges::count(open->authorizing_roots, *root) == 0) {
+    open->authorizing_roots.push_back(*root);
+  }
   if (open->mode.deny != 0 && std::ranges::count(reserving_numbers, open->id.number) == 0) {
     reserving_numbers.push_back(open->id.number);
   }
@@ -192,6 +196,14 @@ Result<uint32_t> FileStates::get_share_access(const NfsStateId& state) const {
   }
   ASSIGN_OR_RETURN(const LockState* const lock_state, find_valid_state(lock_states, state));
   return find_by_number(opens, lock_state->target.open_number)->mode.access;
+}
+
+std::vector<OpenState> FileStates::list_opens(std::optional<uint32_t> state_number) const {
+  if (!state_number) return opens;
+  const LockState* const lock_state = find_by_number(lock_states, *state_number);
+  const OpenState* const open =
+      find_by_number(opens, lock_state == nullptr ? *state_number : lock_state->target.open_number);
+  return open == nullptr ? std::vector<OpenState>() : std::vector{*open};
 }
 
 Result<LockTarget> FileStates::prepare_lock(const PrepareLockRequest& request) const {

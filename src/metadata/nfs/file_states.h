@@ -43,7 +43,7 @@ struct FileStates {
   std::vector<uint32_t> reserving_numbers;
   // The open owners that admit_reopening has refused. From feature version 4.
   std::vector<LockOwnerId> refused_owners;
-  // Whether the client has locked the inode since its first open. From feature version 4.
+  // Whether the client has locked the inode since its first open. From feature version 5.
   bool has_used_locks = false;
 
   // Fails with kStaleInode without an open, and the first time for each owner. Linux then discards
@@ -55,6 +55,8 @@ struct FileStates {
   Result<CloseOpenResponse> close_open(const NfsStateId& state);
   // Returns the share access of an open, or of the open of a lock state.
   [[nodiscard]] Result<uint32_t> get_share_access(const NfsStateId& state) const;
+  // See ListOpensRequest.
+  [[nodiscard]] std::vector<OpenState> list_opens(std::optional<uint32_t> state_number) const;
   [[nodiscard]] Result<LockTarget> prepare_lock(const PrepareLockRequest& request) const;
   Result<NfsStateId> record_lock(const RecordLockRequest& request);
   Result<file::LockList> undo_lock(const UndoLockRequest& request);

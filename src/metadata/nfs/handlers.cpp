@@ -50,12 +50,11 @@ void register_handlers(MetadataService& service) {
                           RenewSessionsRequest, CheckpointSlotRequest, UpdateCallbackStateRequest,
                           DestroyNfsSessionRequest, DestroyClientRequest, CheckReclaimRequest>(
       service);
-  register_table_handlers<&LeaderState::get_opens, AddOpenRequest, FailOpenRequest,
-                          AdmitReopeningRequest, CheckShareRequest, ResolveShareCheckRequest,
-                          ReleaseShareRequest, DowngradeOpenRequest, CloseOpenRequest,
-                          CheckStatesRequest, PrepareLockRequest, RecordLockRequest,
-                          UndoLockRequest, FreeStateRequest, FindHeldInodesRequest, HasOpenRequest>(
-      service);
+  register_table_handlers<
+      &LeaderState::get_opens, AddOpenRequest, FailOpenRequest, AdmitReopeningRequest,
+      CheckShareRequest, ResolveShareCheckRequest, ReleaseShareRequest, DowngradeOpenRequest,
+      CloseOpenRequest, CheckStatesRequest, PrepareLockRequest, RecordLockRequest, UndoLockRequest,
+      FreeStateRequest, FindHeldInodesRequest, HasOpenRequest, ListOpensRequest>(service);
   register_table_handlers<&LeaderState::get_pending_mutations, AttachConnectionRequest,
                           AnnounceMutationRequest>(service);
   service.register_handler(&call_leader_state<ExchangeIdRequest>);

@@ -221,6 +221,8 @@ struct OpenState {
   ShareMode mode;
   // That of the AddOpenRequest that created the open.
   InodeId export_root;
+  // The authorizing_root of each AddOpenRequest, oldest first. From feature version 4.
+  std::vector<InodeId> authorizing_roots;
 };
 
 struct AddOpenResponse {
@@ -244,7 +246,9 @@ struct AddOpenRequest {
   // That of the file handle, because each handle of an inode has its own
   // opens (RFC 8881, section 9.9). InodeId() matches any handle.
   InodeId export_root;
-  // Fails with NFS4ERR_FILE_OPEN if FileStates::has_other_writer. From feature version 4.
+  // For a handle without an export root, the export that allows the open. From feature version 4.
+  std::optional<InodeId> authorizing_root;
+  // Fails with NFS4ERR_FILE_OPEN if FileStates::has_other_writer. From feature version 5.
   bool excludes_other_writers = false;
 };
 
@@ -297,8 +301,19 @@ struct HasOpenRequest {
   SessionId client;
   InodeId inode;
   uint32_t share_access = kNfsShareBoth;
-  // As in AddOpenRequest. From feature version 4.
+  // As in AddOpenRequest. From feature version 5.
   InodeId export_root;
+};
+
+// Returns the opens that `client` has of `inode`. From feature version 4.
+struct ListOpensRequest {
+  static constexpr MethodId kMethod{623};
+  using Response = std::vector<OpenState>;
+
+  SessionId client;
+  InodeId inode;
+  // Selects the open with this NfsStateId::number, or the open of that lock state.
+  std::optional<uint32_t> state_number;
 };
 
 // Returns whether an open other than `open`, of a client with a current lease, conflicts with it.

@@ -225,7 +225,7 @@ Task<Result<LockTarget>> OpenTable::handle_request(PrepareLockRequest request) {
 Task<Result<NfsStateId>> OpenTable::handle_request(RecordLockRequest request) {
   return change_states(request.id, request.inode, [this, request](FileStates& states) {
     Result<NfsStateId> state = states.record_lock(request);
-    if (state && leader_.get_router().get_map().feature_version >= kFeatureVersion4)
+    if (state && leader_.get_router().get_map().feature_version >= kFeatureVersion5)
       states.has_used_locks = true;
     return state;
   });
@@ -256,6 +256,15 @@ Task<Result<std::vector<InodeId>>> OpenTable::handle_request(FindHeldInodesReque
           }
         }
         return inodes;
+      });
+}
+
+Task<Result<std::vector<OpenState>>> OpenTable::handle_request(ListOpensRequest request) {
+  return leader_.get_leadership().execute_step(
+      [this, request](storage::View& view) -> Result<std::vector<OpenState>> {
+        if (!registry_.is_session_live(view, request.client))
+          return make_error(ErrorCode::kSessionExpired);
+        return load_states(view, {request.inode, request.client}).list_opens(request.state_number);
       });
 }
 

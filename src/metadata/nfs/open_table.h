@@ -53,6 +53,7 @@ class OpenTable {
   Task<Result<rpc::Empty>> handle_request(FreeStateRequest request);
   Task<Result<std::vector<InodeId>>> handle_request(FindHeldInodesRequest request);
   Task<Result<bool>> handle_request(HasOpenRequest request);
+  Task<Result<std::vector<OpenState>>> handle_request(ListOpensRequest request);
 
  private:
   using Hold = std::pair<InodeId, SessionId>;

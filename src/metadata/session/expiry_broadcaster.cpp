@@ -41,7 +41,7 @@ Task<> ExpiryBroadcaster::publish_new_version() {
   const uint64_t base_version = std::exchange(version_, registry_.get_expiry_version());
   const auto base_request = std::exchange(request_, std::make_shared<FenceSessionsRequest>(fence));
   const Options& options = leader_.get_options().sessions;
-  if (leader_.get_router().get_map().feature_version < kFeatureVersion4 ||
+  if (leader_.get_router().get_map().feature_version < kFeatureVersion5 ||
       recipients_.size() < options.relayed_fences_per_tick)
     co_return;
   if (base_request)

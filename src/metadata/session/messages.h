@@ -22,7 +22,7 @@ struct FenceSessionsRequest {
 };
 
 // From a home shard to the FenceRelay. Returns the ids of the shards that have committed `fence`,
-// which may have only some of the ended ids. From feature version 4.
+// which may have only some of the ended ids. From feature version 5.
 struct RelayFenceRequest {
   static constexpr MethodId kMethod{725};
   using Response = IntervalSet;

@@ -90,7 +90,7 @@ struct AddToLinkCount {
   std::optional<LinkId> link;
   // See OrphanRow.
   SessionId remover;
-  // Lets the inode enter the trash if this is its last link. From feature version 4.
+  // Lets the inode enter the trash if this is its last link. From feature version 5.
   std::optional<trash::Removal> removal;
 };
 // Records the directory of an existing link, and changes no attribute. From feature version 4.

@@ -1,4 +1,4 @@
-// An administrator's requests about the trash. All are from feature version 4.
+// An administrator's requests about the trash. All are from feature version 5.
 #pragma once
 
 #include "metadata/trash/rows.h"

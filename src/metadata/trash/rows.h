@@ -1,5 +1,5 @@
 // The trash of a shard: the removed files that are not orphans yet, and the names of removed
-// directories. From feature version 4. See journal/design/trash.md.
+// directories. From feature version 5. See journal/design/trash.md.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// The requests about usage. All are from feature version 4.
+// The requests about usage. All are from feature version 5.
 #pragma once
 
 #include <optional>

@@ -53,7 +53,7 @@ std::optional<Status> QuotaEnforcer::admit_edit(uint64_t old_size, uint64_t old_
       (!directory_status || !*directory_status)) {
     return directory_status;
   }
-  if (is_emptied && leader_.get_router().get_map().feature_version >= kFeatureVersion4) {
+  if (is_emptied && leader_.get_router().get_map().feature_version >= kFeatureVersion5) {
     const uint64_t earlier_bytes = allowance ? allowance->stored_bytes : 0;
     allowance = {leader_.get_time() + kRewriteDuration,
                  std::max(earlier_bytes, 2 * old_stored_bytes + kRewriteMarginBytes)};

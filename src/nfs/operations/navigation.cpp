@@ -6,7 +6,12 @@ namespace reelfs::nfs {
 namespace {
 
 Task<Status> select_parent(Compound& compound, FileHandle parent) {
-  CO_ASSIGN_OR_RETURN(compound.current_file, co_await compound.resolve_handle(parent));
+  const FileHandle child = compound.current_file->handle;
+  parent.assign_version(child.version);
+  Result<SelectedFile> file = co_await compound.resolve_handle(parent);
+  if (has_nfs_status(file, NfsStatus::kStale) && compound.get_exports().is_export_root(child.inode))
+    co_return make_error(NfsStatus::kNotFound);
+  CO_ASSIGN_OR_RETURN(compound.current_file, std::move(file));
   co_return Status();
 }
 
@@ -24,7 +29,7 @@ Task<Status> execute_operation(Compound& compound, const PutHandleOperation& ope
 }
 
 Status execute_operation(Compound& compound, const PutRootHandleOperation& /*operation*/) {
-  compound.select_export_path(compound.get_exports().get_root());
+  compound.select_export_path(compound.get_exports().get_root(), HandleVersion::kPerExport);
   return {};
 }
 
@@ -59,7 +64,7 @@ Task<Status> execute_operation(Compound& compound, const LookupOperation& operat
     if (pseudo == nullptr || !pseudo->entries.contains(entry.name)) {
       co_return make_error(NfsStatus::kNotFound);
     }
-    compound.select_export_path(pseudo->entries.at(entry.name));
+    compound.select_export_path(pseudo->entries.at(entry.name), directory.version);
     co_return Status();
   }
   LookupRequest request{compound.get_credentials(), std::move(entry)};
@@ -85,7 +90,8 @@ Task<Status> execute_operation(Compound& compound, const LookupParentOperation& 
     compound.current_file = {FileHandle{.inode = pseudo->parent}};
     co_return Status();
   }
-  if (directory.inode == directory.export_root) co_return make_error(NfsStatus::kNotFound);
+  if (directory.inode == directory.find_export_root().value_or(kRootInode))
+    co_return make_error(NfsStatus::kNotFound);
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await compound.read_current_attributes());
   CO_RETURN_IF_ERROR(compound.check_access(attributes, kAccessExecute));
   if (const InodeId origin = directory.snapshot_origin;

@@ -84,6 +84,10 @@ class OpenExecution {
     file.state = state;
     // The lookup of a resent request may have entered an export that has taken the name since.
     file.handle.export_root = start.export_root;
+    CO_RETURN_IF_ERROR(co_await compound_.add_open_rights(added.open, file.authorization));
+    if (const auto& roots = added.open.authorizing_roots; !roots.empty())
+      compound_.get_services().node.open_exports.store_root(compound_.get_client(), state,
+                                                            roots.back());
     if (found && found->inode == state.inode) file.attributes = *found;
     // No clock can rule out a reclamation since find_file, because it may have been stopped.
     if (!is_snapshot_inode(state.inode)) CO_RETURN_IF_ERROR(co_await retain_inode(state));
@@ -163,7 +167,8 @@ class OpenExecution {
   // rules of that export apply to each WRITE, so they must also precede the truncation.
   Task<Status> check_handle_is_writable(InodeId inode) {
     const SelectedFile child = compound_.make_child_file(inode, FileType::kRegular);
-    if (child.authorization.has_root(child.handle.export_root)) co_return Status();
+    const std::optional<InodeId> root = child.handle.find_export_root();
+    if (!root || child.authorization.has_root(*root)) co_return Status();
     CO_ASSIGN_OR_RETURN(const SelectedFile file, co_await compound_.resolve_handle(child.handle));
     co_return file.authorization.check_writable(inode);
   }
@@ -272,10 +277,15 @@ class OpenExecution {
       home::AddOpenRequest request{id, found->inode,
                                    hash_state_owner(compound_.get_map(), operation_.owner), mode_};
       request.export_root = export_root;
+      if (export_root == kAnyExportRoot && !compound_.current_file->authorization.is_empty()) {
+        const bool is_change = (mode_.access & kNfsShareWrite) != 0;
+        request.authorizing_root =
+            compound_.current_file->authorization.select_grant(is_change).root;
+      }
       // A refused reclaim would discard the client's buffered data.
       request.excludes_other_writers = (mode_.access & kNfsShareWrite) != 0 &&
                                        operation_.claim != Claim::kReclaim &&
-                                       compound_.get_map().feature_version >= kFeatureVersion4;
+                                       compound_.get_map().feature_version >= kFeatureVersion5;
       co_return co_await compound_.call_home(request);
     }
     if (is_transient(found.error().code) || (!compound_.may_be_resend() && !changes_.size)) {

@@ -8,9 +8,19 @@
 namespace reelfs::nfs {
 namespace {
 
-using NfsExportChange = NfsExportFixture;
+class NfsExportChange : public NfsExportFixture, public testing::WithParamInterface<HandleVersion> {
+ protected:
+  NfsExportChange() { handle_version_ = GetParam(); }
+};
 
-TEST_F(NfsExportChange, SecondPathOfARenamedDirectoryRestrictsIt) {
+INSTANTIATE_TEST_SUITE_P(, NfsExportChange,
+                         testing::Values(HandleVersion::kPerExport, HandleVersion::kPerInode),
+                         [](const auto& test) {
+                           return test.param == HandleVersion::kPerExport ? "PerExport"
+                                                                          : "PerInode";
+                         });
+
+TEST_P(NfsExportChange, SecondPathOfARenamedDirectoryRestrictsIt) {
   rename_natively({kRootInode, "show"}, {kRootInode, "archive"});
   set_export("/archive", /*is_read_only=*/true);
   EXPECT_EQ(create_file(look_up_handle("archive")), NfsStatus::kReadOnly);
@@ -21,7 +31,7 @@ TEST_F(NfsExportChange, SecondPathOfARenamedDirectoryRestrictsIt) {
   EXPECT_EQ(create_file(look_up_handle("archive")), NfsStatus::kReadOnly);
 }
 
-TEST_F(NfsExportChange, NewInnerExportAppliesToEarlierDirectoryHandles) {
+TEST_P(NfsExportChange, NewInnerExportAppliesToEarlierDirectoryHandles) {
   native_.create_file(shot_, "frame");
   const std::string final_handle = look_up_handle("show", "final");
   const std::string shot = look_up_handle("show", "final", "shot");
@@ -37,7 +47,7 @@ TEST_F(NfsExportChange, NewInnerExportAppliesToEarlierDirectoryHandles) {
 }
 
 // Linux keeps the handle from a lookup without an open, and has a separate size for each handle.
-TEST_F(NfsExportChange, FileHandleDependsOnlyOnTheDirectoryHandle) {
+TEST_P(NfsExportChange, FileHandleDependsOnlyOnTheDirectoryHandle) {
   native_.create_file(shot_, "frame");
   const InodeId other = native_.create_directory(kRootInode, "other");
   set_export("/other", /*is_read_only=*/false);
@@ -53,7 +63,7 @@ TEST_F(NfsExportChange, FileHandleDependsOnlyOnTheDirectoryHandle) {
 }
 
 // Linux has one inode, with its own cache and open count, for each handle.
-TEST_F(NfsExportChange, FileKeepsItsHandleWhileItsRulesAreEqual) {
+TEST_P(NfsExportChange, FileKeepsItsHandleWhileItsRulesAreEqual) {
   const std::string outer_shot = look_up_handle("show", "final", "shot");
   const std::string outer_frame = open_frame(outer_shot).handle;
   set_export("/show/final", /*is_read_only=*/false);
@@ -74,7 +84,7 @@ TEST_F(NfsExportChange, FileKeepsItsHandleWhileItsRulesAreEqual) {
   EXPECT_EQ(open_frame(inner_shot).handle, inner_frame);
 }
 
-TEST_F(NfsExportChange, LaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport) {
+TEST_P(NfsExportChange, LaterFileOfAnEarlierDirectoryHandleFollowsThePresentExport) {
   const std::string shot = look_up_handle("show", "final", "shot");
   set_export("/show/final", /*is_read_only=*/false);
   const std::string frame = open_frame(shot).handle;
@@ -86,7 +96,7 @@ TEST_F(NfsExportChange, LaterFileOfAnEarlierDirectoryHandleFollowsThePresentExpo
     EXPECT_EQ(write_file(handle), NfsStatus::kReadOnly);
 }
 
-TEST_F(NfsExportChange, OpenFileKeepsItsHandleAfterASecondChangeOfItsExport) {
+TEST_P(NfsExportChange, OpenFileKeepsItsHandleAfterASecondChangeOfItsExport) {
   const std::string shot = look_up_handle("show", "final", "shot");
   set_export("/show/final", /*is_read_only=*/false);
   const std::string frame = open_frame(shot).handle;
@@ -106,7 +116,7 @@ TEST_F(NfsExportChange, OpenFileKeepsItsHandleAfterASecondChangeOfItsExport) {
   check_handle();
 }
 
-TEST_F(NfsExportChange, OpenFileKeepsItsHandleWhileBothExportsAreWritable) {
+TEST_P(NfsExportChange, OpenFileKeepsItsHandleWhileBothExportsAreWritable) {
   const std::string shot = look_up_handle("show", "final", "shot");
   const std::string frame = open_frame(shot).handle;
   set_squashing_export("/show/final");
@@ -115,7 +125,7 @@ TEST_F(NfsExportChange, OpenFileKeepsItsHandleWhileBothExportsAreWritable) {
   EXPECT_EQ(write_file(look_up_frame(shot)), NfsStatus::kReadOnly);
 }
 
-TEST_F(NfsExportChange, FileCanBeLinkedInsideANewExportWithOtherRules) {
+TEST_P(NfsExportChange, FileCanBeLinkedInsideANewExportWithOtherRules) {
   const std::string shot = look_up_handle("show", "final", "shot");
   const std::string frame = open_frame(shot).handle;
   set_group_resolving_export("/show/final");
@@ -124,7 +134,7 @@ TEST_F(NfsExportChange, FileCanBeLinkedInsideANewExportWithOtherRules) {
   EXPECT_EQ(reply.status, NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, OpenFileKeepsItsHandleAfterItReturnsToAnExportWithOtherRules) {
+TEST_P(NfsExportChange, OpenFileKeepsItsHandleAfterItReturnsToAnExportWithOtherRules) {
   const std::string shot = look_up_handle("show", "final", "shot");
   set_group_resolving_export("/show/final");
   const std::string frame = open_frame(shot).handle;
@@ -171,7 +181,7 @@ TEST_F(NfsUpgradeTest, EarlierFileFollowsItsPresentExportFromItsNextRename) {
             NfsStatus::kReadOnly);
 }
 
-TEST_F(NfsExportChange, SnapshotCanBeExported) {
+TEST_P(NfsExportChange, SnapshotCanBeExported) {
   native_.create_file(shot_, "frame");
   ASSERT_TRUE(
       is_ok(simulator_.run_task(admin::create_snapshot(cluster_.get_admin_connection(), "daily"))));
@@ -195,7 +205,7 @@ TEST_F(NfsExportChange, SnapshotCanBeExported) {
       ErrorCode::kInvalidArgument));
 }
 
-TEST_F(NfsExportChange, ExportOfADeletedSnapshotDoesNotServeALaterOneWithItsTag) {
+TEST_P(NfsExportChange, ExportOfADeletedSnapshotDoesNotServeALaterOneWithItsTag) {
   admin::ClusterConnection& connection = cluster_.get_admin_connection();
   const auto create_snapshot = [&] {
     EXPECT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(connection, "daily"))));
@@ -211,7 +221,7 @@ TEST_F(NfsExportChange, ExportOfADeletedSnapshotDoesNotServeALaterOneWithItsTag)
             NfsStatus::kStale);
 }
 
-TEST_F(NfsExportChange, OpenDoesNotGetTheHandleOfAnOpenThroughAnotherExport) {
+TEST_P(NfsExportChange, OpenDoesNotGetTheHandleOfAnOpenThroughAnotherExport) {
   const InodeId ingest = native_.create_directory(kRootInode, "ingest");
   set_export("/ingest", /*is_read_only=*/false);
   const auto reading = farm_.run_compound(PutHandleOperation{look_up_handle("ingest")},
@@ -224,7 +234,7 @@ TEST_F(NfsExportChange, OpenDoesNotGetTheHandleOfAnOpenThroughAnotherExport) {
   EXPECT_EQ(write_file(frame), NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, ExportOfAReplacedSnapshotMovesToTheNewOne) {
+TEST_P(NfsExportChange, ExportOfAReplacedSnapshotMovesToTheNewOne) {
   admin::ClusterConnection& connection = cluster_.get_admin_connection();
   for (int round = 0; round < 4; ++round) {
     ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(connection, "daily"))));
@@ -237,7 +247,7 @@ TEST_F(NfsExportChange, ExportOfAReplacedSnapshotMovesToTheNewOne) {
   }
 }
 
-TEST_F(NfsExportChange, NewInnerExportAppliesToEarlierFileHandles) {
+TEST_P(NfsExportChange, NewInnerExportAppliesToEarlierFileHandles) {
   for (const char* name : {"frame", "draft"}) native_.create_file(shot_, name);
   const std::string frame = look_up_handle("show", "final", "shot", "frame");
   const std::string draft = look_up_handle("show", "final", "shot", "draft");
@@ -247,7 +257,7 @@ TEST_F(NfsExportChange, NewInnerExportAppliesToEarlierFileHandles) {
   EXPECT_EQ(write_file(draft), NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, KnownIssueRenamedInnerExportKeepsItsPath) {
+TEST_P(NfsExportChange, KnownIssueRenamedInnerExportKeepsItsPath) {
   set_export("/show/final", /*is_read_only=*/true);
   rename_natively({show_, "final"}, {show_, "approved"});
   const NfsStatus status =
@@ -257,7 +267,7 @@ TEST_F(NfsExportChange, KnownIssueRenamedInnerExportKeepsItsPath) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, NfsStatus::kOk), "status");
 }
 
-TEST_F(NfsExportChange, OuterExportCoversTheHandlesOfARemovedInnerExport) {
+TEST_P(NfsExportChange, OuterExportCoversTheHandlesOfARemovedInnerExport) {
   native_.create_file(shot_, "frame");
   set_export("/show/final", /*is_read_only=*/false);
   const std::string shot = look_up_handle("show", "final", "shot");
@@ -269,7 +279,7 @@ TEST_F(NfsExportChange, OuterExportCoversTheHandlesOfARemovedInnerExport) {
   EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly);
 }
 
-TEST_F(NfsExportChange, DirectoryIsStaleWhileItIsOutsideTheExport) {
+TEST_P(NfsExportChange, DirectoryIsStaleWhileItIsOutsideTheExport) {
   const std::string shot = look_up_handle("show", "final", "shot");
   ASSERT_EQ(create_file(shot), NfsStatus::kOk);
   rename_natively({show_, "final"}, {kRootInode, "internal"});
@@ -281,7 +291,7 @@ TEST_F(NfsExportChange, DirectoryIsStaleWhileItIsOutsideTheExport) {
   EXPECT_EQ(farm_.run_compound(put_shot, RemoveOperation{"cut"}).status, NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, CachedExportOfADirectoryFollowsItsMoves) {
+TEST_P(NfsExportChange, CachedExportOfADirectoryFollowsItsMoves) {
   const InodeId sequence = native_.create_directory(show_, "sequence");
   native_.create_directory(sequence, "take");
   set_export("/show/final", /*is_read_only=*/true);
@@ -302,7 +312,7 @@ TEST_F(NfsExportChange, CachedExportOfADirectoryFollowsItsMoves) {
   EXPECT_EQ(move_cached_directory(show_, kRootInode), NfsStatus::kStale);
 }
 
-TEST_F(NfsExportChange, FileIsStaleWhileItIsOutsideTheExport) {
+TEST_P(NfsExportChange, FileIsStaleWhileItIsOutsideTheExport) {
   native_.create_file(show_, "frame");
   const std::string frame = look_up_handle("show", "frame");
   rename_natively({show_, "frame"}, {kRootInode, "frame"});
@@ -311,7 +321,7 @@ TEST_F(NfsExportChange, FileIsStaleWhileItIsOutsideTheExport) {
   EXPECT_EQ(write_file(frame), NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, OpenFileStaysWritableAfterAMoveAndAChangeOfItsFormerExport) {
+TEST_P(NfsExportChange, OpenFileStaysWritableAfterAMoveAndAChangeOfItsFormerExport) {
   const InodeId other = native_.create_directory(kRootInode, "other");
   set_export("/other", /*is_read_only=*/false);
   const OpenedFile frame = open_frame(look_up_handle("show", "final", "shot"));
@@ -327,7 +337,7 @@ TEST_F(NfsExportChange, OpenFileStaysWritableAfterAMoveAndAChangeOfItsFormerExpo
       NfsStatus::kReadOnly);
 }
 
-TEST_F(NfsExportChange, OpenFileStaysWritableAfterItLeavesItsWritableExport) {
+TEST_P(NfsExportChange, OpenFileStaysWritableAfterItLeavesItsWritableExport) {
   set_export("/show/final", /*is_read_only=*/true);
   const OpenedFile frame = open_frame(look_up_handle("show"));
   const PutHandleOperation put_frame{frame.handle};
@@ -343,7 +353,7 @@ TEST_F(NfsExportChange, OpenFileStaysWritableAfterItLeavesItsWritableExport) {
   EXPECT_EQ(farm_.run_compound(put_frame, reopen).status, NfsStatus::kStale);
 }
 
-TEST_F(NfsExportChange, PresentExportAppliesDuringRenamesInsideIt) {
+TEST_P(NfsExportChange, PresentExportAppliesDuringRenamesInsideIt) {
   native_.create_file(shot_, "frame");
   const std::string frame = look_up_handle("show", "final", "shot", "frame");
   for (const bool is_read_only : {true, false}) {
@@ -356,7 +366,7 @@ TEST_F(NfsExportChange, PresentExportAppliesDuringRenamesInsideIt) {
   }
 }
 
-TEST_F(NfsExportChange, OnlyAnOpenForWritingAllowsChangesInANewReadOnlyExport) {
+TEST_P(NfsExportChange, OnlyAnOpenForWritingAllowsChangesInANewReadOnlyExport) {
   farm_.minor_version = kExtendedMinorVersion;
   const OpenedFile frame = open_frame(look_up_handle("show", "final", "shot"));
   const PutHandleOperation put_frame{frame.handle};
@@ -376,7 +386,7 @@ TEST_F(NfsExportChange, OnlyAnOpenForWritingAllowsChangesInANewReadOnlyExport) {
   EXPECT_EQ(farm_.run_compound(put_frame, set_mode).status, NfsStatus::kReadOnly);
 }
 
-TEST_F(NfsExportChange, OpenFileKeepsItsPresentExportAfterItsDirectoryIsRemoved) {
+TEST_P(NfsExportChange, OpenFileKeepsItsPresentExportAfterItsDirectoryIsRemoved) {
   const std::string frame = open_frame(look_up_handle("show", "final", "shot")).handle;
   set_export("/show/final", /*is_read_only=*/false);
   remove_export("/show");
@@ -387,7 +397,7 @@ TEST_F(NfsExportChange, OpenFileKeepsItsPresentExportAfterItsDirectoryIsRemoved)
   EXPECT_EQ(write_file(frame), NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, ReadOnlyExportReportsAnExistingName) {
+TEST_P(NfsExportChange, ReadOnlyExportReportsAnExistingName) {
   const std::string final = look_up_handle("show", "final");
   const std::string frame = open_frame(final).handle;
   ASSERT_EQ(link_file(frame, final), NfsStatus::kOk);
@@ -403,13 +413,13 @@ TEST_F(NfsExportChange, ReadOnlyExportReportsAnExistingName) {
   EXPECT_EQ(create_directory("shot"), NfsStatus::kStale);
 }
 
-TEST_F(NfsExportChange, FileCannotBeLinkedOutOfANewInnerExport) {
+TEST_P(NfsExportChange, FileCannotBeLinkedOutOfANewInnerExport) {
   const OpenedFile frame = open_frame(look_up_handle("show", "final", "shot"));
   set_export("/show/final", /*is_read_only=*/true);
   EXPECT_EQ(link_file(frame.handle, look_up_handle("show")), NfsStatus::kCrossDevice);
 }
 
-TEST_F(NfsExportChange, FileWithLinksInTwoDirectoriesCanBeLinkedInsideANewExport) {
+TEST_P(NfsExportChange, FileWithLinksInTwoDirectoriesCanBeLinkedInsideANewExport) {
   const std::string shot = look_up_handle("show", "final", "shot");
   const std::string frame = open_frame(shot).handle;
   ASSERT_EQ(link_file(frame, look_up_handle("show")), NfsStatus::kOk);
@@ -417,7 +427,7 @@ TEST_F(NfsExportChange, FileWithLinksInTwoDirectoriesCanBeLinkedInsideANewExport
   EXPECT_EQ(link_file(frame, shot), NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, FileStaysAccessibleIfOnlyOneOfItsLinksLeavesTheExport) {
+TEST_P(NfsExportChange, FileStaysAccessibleIfOnlyOneOfItsLinksLeavesTheExport) {
   native_.create_file(show_, "frame");
   const std::string frame = look_up_handle("show", "frame");
   ASSERT_EQ(link_file(frame, look_up_handle("show")), NfsStatus::kOk);
@@ -427,14 +437,14 @@ TEST_F(NfsExportChange, FileStaysAccessibleIfOnlyOneOfItsLinksLeavesTheExport) {
   EXPECT_EQ(write_file(frame), NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, NewInnerExportAppliesToAFileWithLinksInTwoDirectories) {
+TEST_P(NfsExportChange, NewInnerExportAppliesToAFileWithLinksInTwoDirectories) {
   const std::string frame = open_frame(look_up_handle("show", "final", "shot")).handle;
   ASSERT_EQ(link_file(frame, look_up_handle("show", "final")), NfsStatus::kOk);
   set_export("/show/final", /*is_read_only=*/true);
   EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly);
 }
 
-TEST_F(NfsExportChange, DirectoryHasOnlyTheRulesOfItsPresentExport) {
+TEST_P(NfsExportChange, DirectoryHasOnlyTheRulesOfItsPresentExport) {
   const std::string shot = look_up_handle("show", "final", "shot");
   set_export("/show/final", /*is_read_only=*/false);
   set_export("/show", /*is_read_only=*/true);
@@ -443,7 +453,7 @@ TEST_F(NfsExportChange, DirectoryHasOnlyTheRulesOfItsPresentExport) {
   EXPECT_EQ(create_file(shot), NfsStatus::kOk);
 }
 
-TEST_F(NfsExportChange, OneWritableLinkAmongManySuffices) {
+TEST_P(NfsExportChange, OneWritableLinkAmongManySuffices) {
   const InodeId inode = native_.create_file(shot_, "frame");
   const std::string frame = look_up_handle("show", "final", "shot", "frame");
   set_export("/show/final", /*is_read_only=*/true);
@@ -461,7 +471,7 @@ TEST_F(NfsExportChange, OneWritableLinkAmongManySuffices) {
   EXPECT_EQ(write_file(frame), NfsStatus::kStale);
 }
 
-TEST_F(NfsExportChange, RightsOfTwoExportsAreNotCombined) {
+TEST_P(NfsExportChange, RightsOfTwoExportsAreNotCombined) {
   const InodeId inode = native_.create_file(show_, "frame");
   ASSERT_TRUE(is_ok(native_.run_task(session_.link_inode({}, inode, {shot_, "frame"}))));
   ASSERT_TRUE(
@@ -470,11 +480,12 @@ TEST_F(NfsExportChange, RightsOfTwoExportsAreNotCombined) {
   set_export("/show", /*is_read_only=*/true);
   set_squashing_export("/show/final");
   EXPECT_EQ(farm_.run_compound(PutHandleOperation{frame}, ReadOperation()).status, NfsStatus::kOk);
-  EXPECT_EQ(write_file(frame), NfsStatus::kReadOnly);
+  EXPECT_EQ(write_file(frame), GetParam() == HandleVersion::kPerExport ? NfsStatus::kReadOnly
+                                                                       : NfsStatus::kAccessDenied);
   EXPECT_EQ(write_file(look_up_handle("show", "final", "shot", "frame")), NfsStatus::kAccessDenied);
 }
 
-TEST_F(NfsExportChange, SymbolicLinkIsStaleWhileItIsOutsideTheExport) {
+TEST_P(NfsExportChange, SymbolicLinkIsStaleWhileItIsOutsideTheExport) {
   ASSERT_TRUE(is_ok(native_.run_task(session_.create_entry(
       {.entry = {show_, "latest"}, .type = FileType::kSymlink, .symlink_target = "final"}))));
   const std::string latest = look_up_handle("show", "latest");
@@ -487,7 +498,7 @@ TEST_F(NfsExportChange, SymbolicLinkIsStaleWhileItIsOutsideTheExport) {
 }
 
 // Linux checks its last ACCESS result before it sends the change of an attribute.
-TEST_F(NfsExportChange, OpenFileKeepsItsRightsInAMoreRestrictedExport) {
+TEST_P(NfsExportChange, OpenFileKeepsItsRightsInAMoreRestrictedExport) {
   const OpenedFile frame = open_frame(look_up_handle("show"));
   const PutHandleOperation put_frame{frame.handle};
   rename_natively({show_, "frame"}, {shot_, "frame"});
@@ -508,7 +519,7 @@ TEST_F(NfsExportChange, OpenFileKeepsItsRightsInAMoreRestrictedExport) {
   EXPECT_EQ(farm_.run_compound(put_frame, set_mode).status, NfsStatus::kNotPermitted);
 }
 
-TEST_F(NfsExportChange, OpenFileOutsideTheExportFollowsTheExportOfItsOpenOnEveryNode) {
+TEST_P(NfsExportChange, OpenFileOutsideTheExportFollowsTheExportOfItsOpenOnEveryNode) {
   const std::string show = look_up_handle("show");
   const OpenedFile frame = open_frame(show);
   set_export("/show/final", /*is_read_only=*/false);
@@ -526,7 +537,7 @@ TEST_F(NfsExportChange, OpenFileOutsideTheExportFollowsTheExportOfItsOpenOnEvery
   farm_.close_file(frame);
 }
 
-TEST_F(NfsExportChange, PseudoDirectoriesStillLeadToAnExportAfterTheirParentIsExported) {
+TEST_P(NfsExportChange, PseudoDirectoriesStillLeadToAnExportAfterTheirParentIsExported) {
   set_export("/show/final", /*is_read_only=*/false);
   remove_export("/show");
   const std::string root = look_up_handle();
@@ -542,7 +553,7 @@ TEST_F(NfsExportChange, PseudoDirectoriesStillLeadToAnExportAfterTheirParentIsEx
 }
 
 // Linux keeps the result of ACCESS until the change attribute rises.
-TEST_F(NfsExportChange, ChangeAttributeRisesWithAChangeOfTheExports) {
+TEST_P(NfsExportChange, ChangeAttributeRisesWithAChangeOfTheExports) {
   const std::string show = look_up_handle("show");
   const auto read_change_attribute = [&] {
     return std::string(
@@ -557,7 +568,7 @@ TEST_F(NfsExportChange, ChangeAttributeRisesWithAChangeOfTheExports) {
   EXPECT_GT(read_change_attribute(), before);
 }
 
-TEST_F(NfsExportChange, RestartedNodeDoesNotServeAnExportThatWasRemovedMeanwhile) {
+TEST_P(NfsExportChange, RestartedNodeDoesNotServeAnExportThatWasRemovedMeanwhile) {
   native_.create_file(show_, "frame");
   const std::string show = look_up_handle("show");
   const auto removal = farm_.make_call(PutHandleOperation{show}, RemoveOperation{"frame"});

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "admin/exports.h"
+#include "nfs/file_handle.h"
+#include "server/data_directory.h"
 #include "unit/nfs/nfs_test.h"
 
 namespace reelfs::nfs {
@@ -42,12 +44,24 @@ class NfsExportFixture : public NfsTest {
     ASSERT_TRUE(is_ok(simulator_.run_task(
         admin::remove_export(cluster_.get_admin_connection(), std::move(path)))));
   }
+  // Starts from the root of a mount with handle_version_.
   template <typename... Names>
   std::string look_up_handle(Names... names) {
-    return std::string(
-        farm_
-            .run_compound(PutRootHandleOperation(), LookupOperation{names}..., GetHandleOperation())
-            .get_result());
+    const ClusterMap map =
+        server::load_manifest(cluster_.get_host(NodeId(0)).get_data_disk(),
+                              cluster_.get_admin_connection().get_map().cluster_id, NodeId(0))
+            .value()
+            .value()
+            .map;
+    const auto reply = farm_.run_compound(PutRootHandleOperation(), GetHandleOperation());
+    FileHandle root = decode_file_handle(map.token_key, reply.get_result()).value();
+    if (!root.is_pseudo_directory()) root.export_root = root.inode;
+    root.assign_version(handle_version_);
+    const std::string root_handle = encode_file_handle(map.token_key, root);
+    return std::string(farm_
+                           .run_compound(PutHandleOperation{root_handle}, LookupOperation{names}...,
+                                         GetHandleOperation())
+                           .get_result());
   }
   std::string look_up_frame(std::string_view directory) {
     const auto reply = farm_.run_compound(PutHandleOperation{directory}, LookupOperation{"frame"},
@@ -86,6 +100,7 @@ class NfsExportFixture : public NfsTest {
     co_return Status();
   }
 
+  HandleVersion handle_version_ = HandleVersion::kPerExport;
   InodeId show_;
   InodeId final_;
   InodeId shot_;

@@ -43,6 +43,17 @@ TEST_F(FeatureVersionTest, ClientOfThePreviousReleaseDecodesTheFeatures) {
   EXPECT_NE(client_->client.get_cluster_fingerprint(), 0);
 }
 
+TEST_F(FeatureVersionTest, ClientOfFeatureVersion4GetsTheFingerprintAndNoLaterField) {
+  start_cluster(make_options(3));
+  const auto [process, old_client] = cluster_->start_client();
+  process.get_host().set_transport_version(kTransportVersion2);
+  client::Route route;
+  const auto features = simulator_.run_task(process.get_main_loop(),
+                                            old_client.call(route, GetClusterFeaturesRequest()));
+  EXPECT_EQ(encode_value(features.value()).front(), 5);
+  EXPECT_EQ(features->fingerprint, client_->client.get_cluster_fingerprint());
+}
+
 class OldNodeTest : public ClusterTest {
  protected:
   static constexpr NodeId kOldNode{3};
@@ -128,6 +139,33 @@ TEST_F(OldNodeTest, IsRevokedIfItReturnsWithTheNewestTransport) {
                                         router.call_leader(kControllerShard, report))));
   simulator_.run_for(5s);
   EXPECT_THAT(collect_status().map->revocations, testing::ElementsAre(Revocation{"node-3"}));
+}
+
+class Version4NodeTest : public OldNodeTest {
+ protected:
+  Version4NodeTest() : OldNodeTest(kFeatureVersion4) {}
+};
+
+TEST_F(Version4NodeTest, IsAdmittedOnlyUntilTheVersionRises) {
+  start_old_node(kTransportVersion2);
+  simulator_.run_for(10s);
+  const auto map = fetch_map_as_old_node();
+  ASSERT_TRUE(is_ok(map));
+  EXPECT_EQ(map->value().feature_version, kFeatureVersion4);
+  // That release refuses a map with a later field.
+  EXPECT_EQ(map->value().usage_generation, 0);
+  EXPECT_EQ(map->value().name_hash_version, NameHashVersion::kCaseSensitive);
+  simulator_.get_network().isolate_host(cluster_->get_host(kOldNode));
+  remove_old_node();
+  ASSERT_EQ(collect_status().map->feature_version, kNewestFeatureVersion);
+  simulator_.get_network().heal_partitions();
+  simulator_.run_for(5s);
+  expect_old_node_is_refused();
+}
+
+TEST_F(Version4NodeTest, ExcludesANodeOfFeatureVersion3) {
+  start_old_node();
+  expect_old_node_is_refused();
 }
 
 class UnsupportedNodeTest : public OldNodeTest, public testing::WithParamInterface<uint32_t> {

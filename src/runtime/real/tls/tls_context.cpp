@@ -10,7 +10,8 @@ namespace reelfs {
 namespace {
 
 // Newest first, because a server selects the first offer that it supports.
-constexpr std::array kTransportVersions = {kNewestTransportVersion, kOldestTransportVersion};
+constexpr std::array kTransportVersions = {kNewestTransportVersion, kTransportVersion2,
+                                           kOldestTransportVersion};
 
 // The lane index follows in decimal.
 std::string format_protocol_prefix(TransportVersion version) {
