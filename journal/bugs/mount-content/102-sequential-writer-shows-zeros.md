@@ -14,4 +14,4 @@ report's script passes.
 **Cost.** One slow upload delays the commit of later ones. Without uploads, as at feature version 1 or after a refused commit, a growing file has one
 write of 1 MiB in flight instead of 16.
 
-**Still open.** A write that fails, and is reported, leaves a hole below later ones that were already buffered.
+A write that failed still left a hole below later ones, until [a later fix](failed-write-leaves-hole.md).

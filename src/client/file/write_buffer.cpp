@@ -231,17 +231,14 @@ Task<> WriteBuffer::write_segment(SegmentIterator segment) {
   segment->state = SegmentState::kWriting;
   Bytes remaining = segment->content.data;
   for (FileRange range : segment->content.ranges) {
-    while (range.length > 0) {
+    while (range.length > 0 && !segment->is_discarded) {
       const uint32_t length = std::min(range.length, kMaximumTransferSize);
       Result<uint64_t> result =
           co_await sender_.send_write({.credentials = segment->authority->credentials,
                                        .token = segment->authority->token,
                                        .offset = range.offset,
                                        .data = remaining.get_slice(0, length)});
-      if (!result) {
-        record_coverage("client.buffered_write_failed");
-        sender_.record_lost_write(result.error().code);
-      }
+      if (!result && !segment->is_discarded) discard_writes(result.error().code);
       window_.record_stored_bytes(length);
       remaining = remaining.get_slice(length);
       range = {range.offset + length, range.length - length};
@@ -292,6 +289,30 @@ Task<> WriteBuffer::commit_segments(std::vector<SegmentIterator> segments) {
   handle_progress();
 }
 
+// A later write would leave a hole at the failed one. Every file that has written one fails anyway.
+void WriteBuffer::discard_writes(ErrorCode code) {
+  record_coverage("client.buffered_write_failed");
+  sender_.record_lost_write(code);
+  dirty_ = {};
+  active_.splice(active_.end(), queued_);
+  for (Segment& segment : active_) segment.is_discarded = true;
+  remove_discarded_segments();
+}
+
+void WriteBuffer::remove_discarded_segments() {
+  for (auto next = active_.begin(); next != active_.end() && next->is_discarded;) {
+    const auto segment = next++;
+    if (segment->state == SegmentState::kWriting || segment->state == SegmentState::kUploading)
+      continue;
+    if (segment->state == SegmentState::kUploaded) {
+      if (is_committing_) continue;
+      uploaded_bytes_ -= segment->content.data.size();
+      --uploaded_count_;
+    }
+    remove_segment(segment);
+  }
+}
+
 void WriteBuffer::remove_segment(SegmentIterator segment) {
   sealed_bytes_ -= segment->content.data.size();
   active_.erase(segment);
@@ -304,6 +325,7 @@ void WriteBuffer::update_reservations() {
 }
 
 void WriteBuffer::handle_progress() {
+  remove_discarded_segments();
   update_reservations();
   progress_waiters_.notify_all();
   if (is_empty()) empty_waiters_.notify_all();

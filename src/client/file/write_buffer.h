@@ -33,8 +33,8 @@ class WriteSender {
 // small segment is one WriteRequest. Others are uploaded concurrently and committed many at once.
 // A segment takes effect after the earlier ones that it overlaps, and after those that extend the
 // file below it, so that a sequential writer shows no hole. Its data is kept until then, so that
-// WriteRequests can replace an upload or a commit that fails. See
-// journal/performance/large-frames.md.
+// WriteRequests can replace an upload or a commit that fails. If one of those fails, all unsent
+// writes are discarded with it. See journal/performance/large-frames.md.
 class WriteBuffer {
  public:
   // A writer waits while this much data, or kUnstoredPieceCount pieces, is not durable on nodes.
@@ -93,6 +93,8 @@ class WriteBuffer {
     SegmentState state = SegmentState::kAwaitsWrite;
     UploadWindow::Sample sample;
     std::string receipt;
+    // It is removed as soon as no request uses it.
+    bool is_discarded = false;
   };
   using SegmentIterator = std::list<Segment>::iterator;
 
@@ -115,6 +117,8 @@ class WriteBuffer {
   Task<> write_segment(SegmentIterator segment);
   Task<> upload_segment(SegmentIterator segment);
   Task<> commit_segments(std::vector<SegmentIterator> segments);
+  void discard_writes(ErrorCode code);
+  void remove_discarded_segments();
   void remove_segment(SegmentIterator segment);
   void update_reservations();
   void handle_progress();

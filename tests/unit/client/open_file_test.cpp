@@ -176,6 +176,21 @@ CO_TEST_F(OpenFileTest, FailedWriteFailsEveryLaterCallOfEachWritableFile) {
   EXPECT_TRUE(is_ok(co_await reader->close_file()));
 }
 
+CO_TEST_F(OpenFileTest, FailedWriteLeavesNoHoleBelowLaterBufferedWrites) {
+  state.mutation_delay = 20ms;
+  for (const size_t size : {3 * kMebibyte, 12 * kMebibyte + 5}) {
+    CO_ASSERT_OK_AND_ASSIGN(const auto file,
+                            co_await open_file({.access_mask = kAccessWrite, .truncates = true}));
+    state.write_error = ErrorCode::kNoSpace;
+    CO_ASSERT_OK(co_await file->write_at(0, Bytes(std::string(size, 'x'))));
+    while (!file->has_seen_lost_write()) co_await sleep_for(100us);
+    state.write_error.reset();
+    EXPECT_TRUE(has_error(co_await file->close_file(), ErrorCode::kNoSpace));
+    EXPECT_FALSE(file->has_buffered_writes());
+    EXPECT_EQ(std::ranges::count(state.content, '\0'), 0) << size;
+  }
+}
+
 CO_TEST_F(OpenFileTest, WriterDoesNotReadOldContentAfterItsBufferedWriteHasFailed) {
   state.content = "old";
   CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
