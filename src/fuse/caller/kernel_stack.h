@@ -40,6 +40,10 @@ class KernelStack {
            !is_path_walk();
   }
   [[nodiscard]] bool is_in_rename() const { return absl::StrContains(frames_, "_renam"); }
+  // True in an ftruncate, also of io_uring or a 32-bit program, and false in fuse_do_truncate.
+  [[nodiscard]] bool is_explicit_truncation() const {
+    return absl::StrContains(frames_, " do_truncate+");
+  }
   [[nodiscard]] bool is_in_overlay() const { return absl::StrContains(frames_, " ovl_"); }
   // True for the lookup of a name that has a dentry. No reply to it moves a dentry.
   [[nodiscard]] bool is_revalidation() const {

@@ -111,6 +111,8 @@ bool SystemCall::is_access() const {
 
 bool SystemCall::is_chdir() const { return is_one_of(number_, {SYS_chdir, SYS_fchdir}); }
 
+bool SystemCall::is_descriptor_truncation() const { return number_ == SYS_ftruncate; }
+
 uint8_t SystemCall::get_open_access_mask() const {
   if (number_ == SYS_creat) return W_OK;
   if (!is_one_of(number_, {SYS_open, SYS_openat}) || (open_flags_ & O_PATH) != 0) return 0;

@@ -23,6 +23,7 @@ class SystemCall {
   [[nodiscard]] bool is_rename() const;
   [[nodiscard]] bool is_stat() const;
   [[nodiscard]] bool is_chdir() const;
+  [[nodiscard]] bool is_descriptor_truncation() const;
   // True for an open with O_CREAT and O_EXCL.
   [[nodiscard]] bool creates_exclusively() const;
   [[nodiscard]] bool may_create_file() const;

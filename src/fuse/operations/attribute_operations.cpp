@@ -5,6 +5,7 @@
 #include "fuse/kernel/conversions.h"
 #include "fuse/nodes/directory_attributes.h"
 #include "fuse/operations/dispatch.h"
+#include "fuse/operations/implicit_truncation.h"
 #include "fuse/page_cache/file_growth.h"
 #include "fuse/page_cache/short_read.h"
 #include "fuse/page_cache/size_refresh.h"
@@ -122,18 +123,24 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
   co_return Status();
 }
 
+// The kernel applies the reply to a setattr unconditionally, under the inode lock.
+void reply_to_setattr(Request& request, KernelNodeId node, const Attributes& attributes) {
+  request.get_state().nodes.get_node(node).file_size.reset_possible_sizes(attributes.size);
+  request.reply_with_attributes(node, attributes);
+}
+
 Task<Status> serve_size_setattr(Request& request, KernelNodeId node) {
   CO_ASSIGN_OR_RETURN(Attributes attributes,
                       co_await request.get_session()->get_attributes(request.get_inode(node)));
   attributes.size =
       co_await prepare_size_reply(request, node, attributes, /*holds_inode_lock=*/true);
-  request.reply_with_attributes(node, attributes);
+  reply_to_setattr(request, node, attributes);
   co_return Status();
 }
 
 Task<Result<Attributes>> change_attributes(Request& request, SetAttributesRequest changes,
                                            std::optional<HandleId> handle) {
-  if (!handle || !changes.size) {
+  if (!handle) {
     co_return co_await request.get_session()->set_attributes(std::move(changes));
   }
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(*handle));
@@ -151,10 +158,12 @@ Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttrib
   changes.credentials = request.read_credentials();
   changes.inode = request.get_inode(node);
   const bool truncates = changes.size.has_value();
+  if (!truncates) handle.reset();
   // The write-back of an earlier munmap would replace the time.
   if (changes.modification_time) {
     CO_RETURN_IF_ERROR(co_await collect_invalidated_pages(request.get_state(), node));
   }
+  if (handle) CO_RETURN_IF_ERROR(co_await exclude_implicit_truncation(request, node, changes));
   CO_ASSIGN_OR_RETURN(Attributes attributes,
                       co_await change_attributes(request, std::move(changes), handle));
   if (truncates) {
@@ -163,8 +172,7 @@ Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttrib
     attributes.size =
         co_await prepare_size_reply(request, node, attributes, /*holds_inode_lock=*/true);
   }
-  request.reply_with_attributes(node, attributes);
-  // The kernel applies the reply to a setattr unconditionally.
+  reply_to_setattr(request, node, attributes);
   KernelPermissions& permissions = request.get_state().nodes.get_node(node).permissions;
   permissions.record_refresh(permissions.get_version());
   co_return Status();

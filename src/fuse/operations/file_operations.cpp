@@ -107,6 +107,11 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
   } else if (!co_await refresh_kernel_file_size(request.get_state(), node, *file)) {
     file_info.direct_io = 1;
   }
+  if (KernelFileSize& file_size = get_file_size(request, node);
+      file_size.is_confirmed(file_size.get_version()) &&
+      !has_writable_handle(request.get_state(), node)) {
+    file_size.reset_possible_sizes(file_size.get_newest_size());
+  }
   register_handle(request, node, std::move(credentials), std::move(file), file_info);
   if (fuse_reply_open(request.take_handle(), &file_info) != 0) {
     discard_handle(request.get_state(), HandleId(file_info.fh));
@@ -154,6 +159,8 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
     entry.attr.st_size = static_cast<off_t>(
         co_await prepare_size_reply(request, node, attributes, /*holds_inode_lock=*/false));
   }
+  if (!has_writable_handle(request.get_state(), node))
+    get_file_size(request, node).reset_possible_sizes(entry.attr.st_size);
   request.get_state().nodes.get_node(node).creating_thread = request.get_thread_id();
   register_handle(request, node, std::move(credentials), std::move(*file), file_info);
   if (fuse_reply_create(request.take_handle(), &entry, &file_info) != 0) {

@@ -125,6 +125,8 @@ Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
   const PageCacheState::LockHolder lock_holder(node.page_cache);
   const absl::Cleanup cleanup = [&node] { end_change(node.page_cache); };
   absl::Cleanup on_failure = [&node] { node.page_cache.forget_refresh(); };
+  // The kernel can take this size although the request fails, if an earlier part has succeeded.
+  node.file_size.get_possible_sizes().raise_maximum(write.get_span().end);
   if (write.is_cached) {
     node.page_cache.set_pending_write(write.get_span());
     node.page_cache.mark_populated(write.get_span());

@@ -23,6 +23,7 @@ std::optional<KernelNodeId> observe_file_size(Request& request, std::optional<Ke
   if (!id || attributes.type != FileType::kRegular) return std::nullopt;
   KernelFileSize& file_size = request.get_state().nodes.get_node(*id).file_size;
   file_size.record_request_of_thread(request.get_thread_id());
+  file_size.get_possible_sizes().add_size(attributes.size);
   const auto newest = request.get_session()->find_open_attributes(attributes.inode);
   file_size.observe_size(newest && newest->change_counter >= attributes.change_counter
                              ? newest->size

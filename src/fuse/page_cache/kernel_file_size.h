@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "fuse/kernel/notification.h"
 #include "fuse/page_cache/end_readers.h"
+#include "fuse/page_cache/possible_sizes.h"
 
 namespace reelfs::fuse {
 
@@ -41,23 +42,27 @@ class KernelFileSize {
   void raise_size(uint64_t size) {
     size_ = std::max(size_, size);
     newest_size_ = std::max(newest_size_, size);
+    possible_sizes_.raise_maximum(size);
   }
   // Records a write or an allocation that ends at `end`, after which the file has `file_size`
   // bytes.
   void record_extension(uint64_t end, uint64_t file_size) {
     raise_size(end);
+    possible_sizes_.minimum = std::max(possible_sizes_.minimum, end);
     if (file_size < end) observe_size(file_size);
   }
   // `expected_size` is the result of get_newest_size at the start of the read.
   void record_short_read(uint64_t end, uint64_t expected_size) {
     if (end < expected_size && newest_size_ == expected_size) newest_size_ = end;
     lower_size(end);
+    possible_sizes_.lower_minimum(end);
     // A raise that has already dropped the pages must not expose the padding of this read.
     if (end < std::max(store_size_, expected_size)) record_shrink();
   }
   // Records the size of the newest attributes, which the kernel may be told from now on.
   void observe_size(uint64_t size) {
     lower_size(size);
+    possible_sizes_.add_size(size);
     has_ever_shrunk_ |= size < newest_size_;
     if (size < newest_size_) record_shrink();
     if (size > std::exchange(newest_size_, size)) version_ = version_.get_next();
@@ -87,6 +92,7 @@ class KernelFileSize {
   void set_store(std::shared_ptr<Notification> store, uint64_t size) {
     store_ = std::move(store);
     store_size_ = size;
+    possible_sizes_.raise_maximum(size);
   }
   // True if the file has not shrunk since the start of that notification.
   [[nodiscard]] bool has_valid_store() const { return store_size_ > 0; }
@@ -147,6 +153,12 @@ class KernelFileSize {
   // True if there has been one since the previous call.
   bool take_lowering_caller() { return std::exchange(has_lowering_caller_, false); }
 
+  [[nodiscard]] PossibleSizes& get_possible_sizes() { return possible_sizes_; }
+  // Requires that the kernel has `size` when the next write takes the inode lock.
+  void reset_possible_sizes(uint64_t size) {
+    possible_sizes_ = {size, store_ ? std::max(size, possible_sizes_.maximum) : size};
+  }
+
   [[nodiscard]] EndReaders& get_readers() { return readers_; }
 
   void add_readable_handle(HandleId id) { readable_handles_.insert(id); }
@@ -185,6 +197,7 @@ class KernelFileSize {
   uint64_t store_size_ = 0;
   std::unique_ptr<UnappliedReply> reply_;
   std::shared_ptr<std::atomic<int>> lowering_count_;
+  PossibleSizes possible_sizes_;
   EndReaders readers_;
   absl::flat_hash_set<HandleId> readable_handles_;
 };

@@ -51,9 +51,13 @@ Task<Status> refresh_kernel_file_size(MountState& state, KernelNodeId id,
   }
   const SizeVersion version = file_size.get_version();
   if (file_size.is_confirmed(version)) co_return Status();
-  // A write in progress can restore the old size. A setattr waits for it.
+  // A write in progress can restore the old size. A setattr waits for it. It also keeps
+  // exclude_implicit_truncation from refusing the ftruncate of a caller that cannot be inspected.
+  static const bool kInspectsAllThreads = can_inspect_all_threads();
   const bool starts_with_setattr =
-      file_size.has_unconfirmed_shrink() && has_writable_handle(state, id);
+      (file_size.has_unconfirmed_shrink() ||
+       (!kInspectsAllThreads && !file_size.get_possible_sizes().has_one_size())) &&
+      has_writable_handle(state, id);
   if (!co_await send_size_lookups(state, id, version, file, starts_with_setattr)) {
     // A notification needs no mount point, but can only raise the size.
     const uint64_t size = file.get_known_size();

@@ -37,7 +37,7 @@ void KernelFileSize::transfer_state(auto& archive) {
   REELFS_TRANSFER_MEMBERS(
       archive,
       (size_, newest_size_, has_ever_shrunk_, has_lowering_caller_, version_, last_shrink_version_,
-       confirmed_version_, verified_version_, store_size_, reply_, readers_, readable_handles_),
+       confirmed_version_, verified_version_, store_size_, reply_, possible_sizes_, readers_, readable_handles_),
       raise_, store_, lowering_count_);
 }
 
