@@ -22,6 +22,7 @@
 #include "fuse/nodes/lookup_history.h"
 #include "fuse/nodes/node_table.h"
 #include "fuse/nodes/snapshot_epochs.h"
+#include "fuse/operations/split_append.h"
 #include "fuse/permissions/permission_refresh.h"
 #include "fuse/relocation/directory_relocator.h"
 #include "fuse/relocation/move_watcher.h"
@@ -51,6 +52,7 @@ struct FileHandle {
   // For select_leased_nodes.
   std::optional<int> opener_descriptor;
   int failed_lease_probe_count = 0;
+  std::optional<SplitAppend> split_append;
 
   void transfer_state(auto& archive);
 };

@@ -87,6 +87,13 @@ bool SystemCall::is_rename() const {
   return is_one_of(number_, {SYS_rename, SYS_renameat, SYS_renameat2});
 }
 
+std::optional<WriteSource> SystemCall::find_write_source() const {
+  const bool is_vector = is_one_of(number_, {SYS_writev, SYS_pwritev, SYS_pwritev2});
+  if (!is_vector && !is_one_of(number_, {SYS_write, SYS_pwrite64})) return std::nullopt;
+  const Registers registers = parse_registers(description_.c_str());
+  return WriteSource{registers.arguments[1], registers.arguments[2], is_vector};
+}
+
 bool SystemCall::overrides_append_flag() const {
   // RWF_NOAPPEND of Linux 6.9.
   constexpr uint64_t kNoAppendFlag = 0x20;

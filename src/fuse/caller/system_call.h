@@ -2,9 +2,17 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 namespace reelfs::fuse {
+
+// The data of a write in its caller's memory: `count` bytes, or `count` elements of iovec.
+struct WriteSource {
+  uint64_t address = 0;
+  uint64_t count = 0;
+  bool is_vector = false;
+};
 
 // The system call in which a thread waits for the mount. Every predicate but
 // may_keep_hidden_reference and may_lead_to_mount is false for a call that is not decoded.
@@ -17,6 +25,7 @@ class SystemCall {
   // call.
   [[nodiscard]] SystemCall convert_32_bit_call() const;
 
+  [[nodiscard]] const std::string& get_description() const { return description_; }
   [[nodiscard]] bool is_known() const { return !description_.empty(); }
   // False also for a worker of io_uring, and for a 32-bit program, whose calls have other numbers.
   [[nodiscard]] bool is_decoded() const { return number_ >= 0; }
@@ -48,6 +57,8 @@ class SystemCall {
   // True if the call is known to follow a symbolic link in an intermediate or the last component.
   [[nodiscard]] bool follows_symlink(bool is_intermediate) const;
 
+  // Nothing unless it is a write, a writev or one of their variants.
+  [[nodiscard]] std::optional<WriteSource> find_write_source() const;
   // True for a pwritev2 with RWF_NOAPPEND.
   [[nodiscard]] bool overrides_append_flag() const;
 

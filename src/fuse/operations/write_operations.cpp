@@ -25,6 +25,8 @@ struct KernelWrite {
   int flags = 0;
   // The kernel has copied `data` to its pages.
   bool is_cached = false;
+  // Known only for an append.
+  SystemCall call;
 };
 
 Task<Result<std::shared_ptr<SessionFile>>> obtain_written_file(Request& request, KernelNode& node,
@@ -105,7 +107,13 @@ Task<Status> perform_direct_write(Request& request, KernelNodeId id, client::Ope
   MountState& state = request.get_state();
   KernelNode& node = state.nodes.get_node(id);
   if ((write.flags & O_APPEND) == 0) begin_direct_change(node.page_cache, write.get_span());
-  CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await perform_write(file, write));
+  Task<Result<uint64_t>> commit =
+      (write.flags & O_APPEND) == 0
+          ? perform_write(file, write)
+          : append_whole_call(state.blocking_inspection_pool, file,
+                              {request.get_thread_id(), write.call, write.offset, write.data},
+                              state.files.get_handle(write.handle).split_append);
+  CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await commit);
   node.page_cache.set_pending_write({});
   // Another handle may have cached these bytes, or zeros where the file has now grown.
   const uint64_t old_size = node.file_size.get_size();
@@ -132,10 +140,10 @@ Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
     node.page_cache.mark_populated(write.get_span());
     node.page_cache.get_baselines().record_content(write.get_span(), write.data.get_view());
   }
-  // The request does not have the flags of pwritev2.
-  if ((write.flags & O_APPEND) != 0 &&
-      SystemCall(co_await read_system_call(request.get_thread_id())).overrides_append_flag()) {
-    write.flags &= ~O_APPEND;
+  if ((write.flags & O_APPEND) != 0) {
+    write.call = SystemCall(co_await read_system_call(request.get_thread_id()));
+    // The request does not have the flags of pwritev2.
+    if (write.call.overrides_append_flag()) write.flags &= ~O_APPEND;
   }
   CO_ASSIGN_OR_RETURN(const auto open, co_await obtain_written_file(request, node, write.handle));
   const auto perform = write.is_cached ? perform_cached_write : perform_direct_write;

@@ -34,11 +34,11 @@ void UnappliedReply::transfer_state(auto& archive) {
 }
 
 void KernelFileSize::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(
-      archive,
-      (size_, newest_size_, has_ever_shrunk_, has_lowering_caller_, version_, last_shrink_version_,
-       confirmed_version_, verified_version_, store_size_, reply_, possible_sizes_, readers_, readable_handles_),
-      raise_, store_, lowering_count_);
+  REELFS_TRANSFER_MEMBERS(archive,
+                          (size_, newest_size_, has_ever_shrunk_, has_lowering_caller_, version_,
+                           last_shrink_version_, confirmed_version_, verified_version_, store_size_,
+                           reply_, possible_sizes_, readers_, readable_handles_),
+                          raise_, store_, lowering_count_);
 }
 
 void KernelPermissions::transfer_state(auto& archive) {

@@ -46,10 +46,11 @@ void OpenFileSynchronizer::transfer_state(auto& archive) {
 }
 
 void FileHandle::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive,
-                          (node, credentials, options, opening_thread_id, mapping_process_id,
-                           write_back_error, opener_descriptor, failed_lease_probe_count),
-                          current);
+  REELFS_TRANSFER_MEMBERS(
+      archive,
+      (node, credentials, options, opening_thread_id, mapping_process_id, write_back_error,
+       opener_descriptor, failed_lease_probe_count, split_append),
+      current);
   client::OpenFile::transfer_file(archive, *current->session, current->file);
 }
 

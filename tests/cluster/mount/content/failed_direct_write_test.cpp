@@ -1,4 +1,5 @@
-// The truncation that the kernel sends after a failed direct write, and the ftruncate that equals it.
+// The truncation that the kernel sends after a failed direct write, and the ftruncate that equals
+// it.
 #include <linux/aio_abi.h>
 #include <sys/file.h>
 #include <sys/syscall.h>

@@ -33,6 +33,11 @@ class MountSplitWriteTest : public MountOpenFilesTest {
   // The text must end at a page boundary of the file.
   void write_with_pause(const FileDescriptor& file, std::string_view text,
                         const std::function<void()>& function) {
+    write_with_pause([&](std::string_view data) { return write_file_text(file, data); }, text,
+                     function);
+  }
+  void write_with_pause(const std::function<bool(std::string_view)>& write_data,
+                        std::string_view text, const std::function<void()>& function) {
     auto* const buffer = static_cast<char*>(mmap(
         nullptr, 2 * kMappedPageSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
     char* const source = buffer + kMappedPageSize - text.size();
@@ -43,8 +48,8 @@ class MountSplitWriteTest : public MountOpenFilesTest {
         UFFDIO_REGISTER_MODE_MISSING};
     ASSERT_EQ(ioctl(faults_.get_value(), UFFDIO_API, &handshake), 0);
     ASSERT_EQ(ioctl(faults_.get_value(), UFFDIO_REGISTER, &registration), 0);
-    auto is_written = std::async(std::launch::async,
-                                 [&] { return write_file_text(file, {source, text.size() + 1}); });
+    auto is_written =
+        std::async(std::launch::async, write_data, std::string_view(source, text.size() + 1));
     uffd_msg fault = {};
     EXPECT_GT(read(faults_.get_value(), &fault, sizeof(fault)), 0);
     function();
@@ -61,6 +66,20 @@ class MountSplitWriteTest : public MountOpenFilesTest {
     EXPECT_EQ(fcntl(file.get_value(), F_SETFL, O_APPEND), 0);
     write_with_pause(file, "L", [&] { EXPECT_TRUE(write_file_text(remote, "R")); });
     return read_file_text(open_file("b/log")).ends_with(std::string_view("RL\0", 3));
+  }
+
+  // Returns whether a record stays whole that `append_buffers` passes as one buffer per byte.
+  bool is_vector_append_atomic(const std::function<bool(int, std::vector<iovec>)>& append_buffers) {
+    const FileDescriptor remote = open_file("b/log", O_WRONLY | O_CREAT | O_APPEND);
+    const FileDescriptor file = open_file("a/log", O_WRONLY | O_APPEND);
+    const auto append_bytes = [&](std::string_view data) {
+      std::vector<iovec> buffers;
+      for (const char& byte : data) buffers.push_back({std::bit_cast<void*>(&byte), 1});
+      return append_buffers(file.get_value(), std::move(buffers));
+    };
+    const std::string text(300, 'L');
+    write_with_pause(append_bytes, text, [&] { EXPECT_TRUE(write_file_text(remote, "R")); });
+    return read_file_text(open_file("b/log")) == "R" + text + '\0';
   }
 
   // This open drops the pages.
@@ -150,6 +169,30 @@ TEST_F(MountSplitWriteTest, StoreRestoresAByteOfAWriteThatOverlapsAnInvalidation
 
 TEST_F(MountSplitWriteTest, AppendFlagFromFcntlIsAtomicForAWriteOnlyDescriptor) {
   EXPECT_TRUE(is_append_atomic(O_WRONLY));
+}
+
+TEST_F(MountSplitWriteTest, AppendOfTwoRequestsIsAtomic) {
+  EXPECT_TRUE(is_vector_append_atomic([](int descriptor, const std::vector<iovec>& buffers) {
+    return writev(descriptor, buffers.data(), static_cast<int>(buffers.size())) ==
+           std::ssize(buffers);
+  }));
+}
+
+// The check is expected to fail, because /proc does not show the buffers of this call.
+TEST_F(MountSplitWriteTest, KnownIssueAsynchronousAppendOfTwoRequestsIsAtomic) {
+  const bool is_atomic =
+      is_vector_append_atomic([](int descriptor, const std::vector<iovec>& buffers) {
+        aio_context_t context = 0;
+        iocb request{.aio_lio_opcode = IOCB_CMD_PWRITEV,
+                     .aio_fildes = static_cast<uint32_t>(descriptor),
+                     .aio_buf = std::bit_cast<uint64_t>(buffers.data()),
+                     .aio_nbytes = buffers.size()};
+        iocb* requests = &request;
+        return syscall(SYS_io_setup, 1, &context) == 0 &&
+               syscall(SYS_io_submit, context, 1, &requests) == 1 &&
+               syscall(SYS_io_destroy, context) == 0;
+      });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_atomic), "is_atomic");
 }
 
 // The check is expected to fail, because the page cache sends each page's part as a request.
