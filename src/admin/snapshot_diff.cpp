@@ -51,6 +51,9 @@ class SnapshotComparison {
     }
     CO_RETURN_IF_ERROR(co_await process_stack(inodes, &SnapshotComparison::select_ancestors));
     CO_RETURN_IF_ERROR(co_await compare_trees());
+    // The ancestors of a surplus name are recorded nowhere.
+    const bool may_have_surplus_names =
+        !later_.has_correct_link_counts && connection_.get_map().recovery_nonce != 0;
     for (const DiffPass pass : {DiffPass::kLinkDirectories, DiffPass::kAllDirectories}) {
       pass_ = pass;
       for (const auto& [inode, link_count] : unfound_link_counts_) {
@@ -58,7 +61,7 @@ class SnapshotComparison {
         changed_inodes_.emplace(inode, pass);
         inodes.push_back(inode);
       }
-      if (inodes.empty()) break;
+      if (inodes.empty() && !may_have_surplus_names) break;
       if (pass == DiffPass::kLinkDirectories)
         CO_RETURN_IF_ERROR(
             co_await process_stack(inodes, &SnapshotComparison::select_link_directories));
@@ -81,6 +84,8 @@ class SnapshotComparison {
     // Empty, or ends with a slash.
     std::string prefix;
     DiffPass first_pass = DiffPass::kChangedDirectories;
+    // The directories of `prefix`, from the root to the parent.
+    std::vector<InodeId> ancestors;
   };
 
   struct WorkerState {
@@ -196,6 +201,12 @@ class SnapshotComparison {
   }
 
   Task<Status> compare_directory(GatewayCaller& caller, DirectoryPair pair) {
+    if (std::ranges::count(pair.ancestors, pair.directory) > 0) {
+      co_return make_error(ErrorCode::kCorruptData,
+                           "directory {:?} is its own ancestor in snapshot {:?}", pair.prefix,
+                           later_.name);
+    }
+    pair.ancestors.push_back(pair.directory);
     ++diff_.listed_directory_count;
     unfound_link_counts_.erase(pair.directory);
     absl::flat_hash_map<std::string, metadata::EntryTarget> old_targets;
@@ -249,7 +260,8 @@ class SnapshotComparison {
                           find_first_pass(selected_inodes_, DiffPass::kAllDirectories)};
       if (old_target != nullptr && old_target->type == FileType::kDirectory)
         child.old_directory = old_target->inode;
-      if (child.first_pass <= pass_) pending_directories_.push_back(std::move(child));
+      if (child.first_pass <= pass_)
+        pending_directories_.emplace_back(std::move(child)).ancestors = parent.ancestors;
     } else if (parent.directory == kRootInode && changed_inodes_.contains(kRootInode)) {
       // rsync copies the files of the root with it, so their other links must be listed too.
       return parent.first_pass == pass_;

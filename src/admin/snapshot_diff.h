@@ -22,7 +22,8 @@ struct SnapshotDiff {
 using PathVisitor = std::function<Status(const std::string&)>;
 
 // Lists only the changed directories, those with a link of a changed file, and their ancestors. It
-// lists all if a parent pointer is wrong, or a file does not record the directories of its links.
+// lists all if a parent pointer is wrong, a file does not record the directories of its links, or
+// the later snapshot may precede the repair of a forced recovery.
 // If set, `visit_changed_path` gets each path when it is found, and changed_paths stays empty.
 Task<Result<SnapshotDiff>> compare_snapshots(ClusterConnection& connection,
                                              std::string earlier_name, std::string later_name,

@@ -31,6 +31,9 @@ struct SnapshotInfo {
   std::string schedule_name;
   // The shards from this id on were added later. 0 if it was created before feature version 3.
   uint32_t shard_count = 0;
+  // True if no forced recovery awaited its repair at the snapshot's instant, so that no inode has
+  // more entries than links. From feature version 5.
+  bool has_correct_link_counts = false;
 
   friend bool operator==(const SnapshotInfo&, const SnapshotInfo&) = default;
 };

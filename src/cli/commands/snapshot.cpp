@@ -1,5 +1,6 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "admin/display_text.h"
 #include "admin/map_change.h"
@@ -9,6 +10,7 @@
 #include "admin/snapshots.h"
 #include "cli/admin_client.h"
 #include "cli/commands/commands.h"
+#include "cli/record_writer.h"
 
 namespace reelfs::cli {
 namespace {
@@ -48,33 +50,47 @@ Task<Status> print_snapshots(admin::ClusterConnection& connection,
   co_return Status();
 }
 
-Task<Status> print_diff(admin::ClusterConnection& connection, const SnapshotArguments& arguments) {
-  const auto check_path = [&](const std::string& path) -> Status {
-    if (arguments.uses_null_separator || path.find_first_of("\r\n") == std::string::npos) return {};
+Result<std::string> format_path_record(const std::string& path, bool uses_null_separator) {
+  if (!uses_null_separator && path.find_first_of("\r\n") != std::string::npos)
     return make_error(ErrorCode::kInvalidArgument, "the path {:?} has a line break; use --null",
                       path);
+  // rsync takes a line that begins with '#' or ';' for a comment.
+  return "./" + path + (uses_null_separator ? '\0' : '\n');
+}
+
+// Scripts delete these paths, so a failure prints none. A part of a path can name its ancestor.
+Status print_removed_paths(std::vector<std::string> paths, bool uses_null_separator,
+                           RecordWriter& output) {
+  for (std::string& path : paths) {
+    ASSIGN_OR_RETURN(std::string record, format_path_record(path, uses_null_separator));
+    if (record.size() > RecordWriter::kMaximumAtomicSize && !output.is_regular_file()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the path {:?} exceeds the {} bytes that a pipe transfers atomically; "
+                        "redirect standard output to a file",
+                        path, RecordWriter::kMaximumAtomicSize);
+    }
+    path = std::move(record);
+  }
+  for (const std::string& record : paths) RETURN_IF_ERROR(output.write_record(record));
+  return {};
+}
+
+Task<Status> print_diff(admin::ClusterConnection& connection, const SnapshotArguments& arguments) {
+  RecordWriter output(STDOUT_FILENO);
+  const auto visit_changed_path = [&](const std::string& path) -> Status {
+    if (arguments.lists_removals) return {};
+    ASSIGN_OR_RETURN(const std::string record,
+                     format_path_record(path, arguments.uses_null_separator));
+    return output.write_record(record);
   };
-  const auto print_path = [&](const std::string& path) -> Status {
-    RETURN_IF_ERROR(check_path(path));
-    // rsync takes a line that begins with '#' or ';' for a comment.
-    const std::string line = "./" + path + (arguments.uses_null_separator ? '\0' : '\n');
-    std::ignore = std::fwrite(line.data(), 1, line.size(), stdout);
-    return {};
-  };
-  const auto visit_changed_path = [&](const std::string& path) {
-    return arguments.lists_removals ? Status() : print_path(path);
-  };
-  CO_ASSIGN_OR_RETURN(const admin::SnapshotDiff diff,
+  CO_ASSIGN_OR_RETURN(admin::SnapshotDiff diff,
                       co_await admin::compare_snapshots(connection, arguments.earlier_name,
                                                         arguments.name, visit_changed_path));
   if (arguments.lists_removals) {
-    // Scripts delete these paths, so a failure prints none.
-    for (const std::string& path : diff.removed_paths) CO_RETURN_IF_ERROR(check_path(path));
-    for (const std::string& path : diff.removed_paths) CO_RETURN_IF_ERROR(print_path(path));
+    CO_RETURN_IF_ERROR(
+        print_removed_paths(std::move(diff.removed_paths), arguments.uses_null_separator, output));
   }
-  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
-    co_return make_error(ErrorCode::kIoError, "cannot write the paths to standard output");
-  co_return Status();
+  co_return output.flush_records();
 }
 
 CLI::App& add_snapshot_action(CLI::App& parent, const std::string& name,

@@ -173,7 +173,11 @@ Task<Status> SnapshotCoordinator::attempt_snapshot(CommandId command, SnapshotIn
   namespace barrier = metadata::snapshot;
   // Finds the leaders and connects to them, and spares the clients a barrier that cannot succeed.
   CO_RETURN_IF_ERROR(co_await call_shards(metadata::ProbeShardRequest(), kDefaultShardTimeout));
+  uint64_t recovery_nonce = 0;
   CO_RETURN_IF_ERROR(co_await run_command(CommandId(), [&](ClusterMap& map) {
+    recovery_nonce = map.recovery_nonce;
+    snapshot.has_correct_link_counts =
+        map.feature_version >= kFeatureVersion5 && !map.awaits_link_repair;
     SnapshotCatalog& catalog = map.snapshot_catalog;
     snapshot.epoch = catalog.last_epoch = catalog.last_epoch.get_next();
     snapshot.tag = choose_tag(catalog);
@@ -196,6 +200,7 @@ Task<Status> SnapshotCoordinator::attempt_snapshot(CommandId command, SnapshotIn
     }
     RETURN_IF_ERROR(check_snapshot_count(catalog, snapshot.schedule_name));
     snapshot.shard_count = shard_count;
+    snapshot.has_correct_link_counts &= map.recovery_nonce == recovery_nonce;
     catalog.has_pending_attempt = false;
     catalog.last_tag = snapshot.tag;
     std::erase(catalog.released_tags, snapshot.tag);

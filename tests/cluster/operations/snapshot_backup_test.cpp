@@ -6,11 +6,13 @@ namespace {
 
 class SnapshotBackupTest : public ClusterFixture {
  protected:
-  // Stores the documented script as `update-backup FROM TO`, with the paths of this test.
+  // Stores the documented script as `update-backup FROM TO`, with the paths of this test. Omits
+  // `sync -f`, which would write the data of all concurrent tests.
   [[nodiscard]] testing::AssertionResult extract_documented_script() {
     return run_script(R"sh(
       sed -n '/^set -eo pipefail/,/^```/p' "$SOURCE_DIRECTORY/docs/snapshots.md" |
-        sed -e '$d; s/monday/$1/g; s/tuesday/$2/g' -e "s| /| $PWD/|g; s|client.toml|$PWD/cluster/&|" >update-backup
+        sed -e '$d; s/monday/$1/g; s/tuesday/$2/g; s|; sync -f /backup||' \
+            -e "s#/\(backup\|studio\)#$PWD&#g; s|client.toml|$PWD/cluster/&|" >update-backup
       grep -q rsync update-backup
     )sh");
   }
@@ -140,7 +142,8 @@ TEST_F(SnapshotBackupTest, InterruptedUpdateKeepsEveryFileThatBothSnapshotsHave)
       setfattr -x user.state show
     )
     reelfs snapshot create --config cluster/client.toml --name tuesday
-    for line_count in $(seq "$(wc -l <update-backup)"); do
+    # The first lines only assign variables.
+    for line_count in $(seq "$(grep -n -m 1 mkdir update-backup | cut -d: -f1)" "$(wc -l <update-backup)"); do
       rm -rf backup
       rsync -aAHSX studio/.snapshot/monday/ backup
       bash <(head -n "$line_count" update-backup) monday tuesday
@@ -153,6 +156,88 @@ TEST_F(SnapshotBackupTest, InterruptedUpdateKeepsEveryFileThatBothSnapshotsHave)
     done
     reelfs snapshot create --config cluster/client.toml --name unchanged
     bash update-backup tuesday unchanged
+  )sh"));
+}
+
+TEST_F(SnapshotBackupTest, KilledDiffLeavesOnlyWholePathsInAPipe) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(mount_through_node(0, "studio"));
+  EXPECT_TRUE(run_script(R"sh(
+    set -eo pipefail
+    # The removed paths exceed the capacity of a pipe.
+    directory=studio/$(printf '%0250d/' 1 2 3)
+    mkdir -p "$directory"
+    touch "$directory"{100..299}
+    reelfs snapshot create --config cluster/client.toml --name monday
+    rm "$directory"*
+    reelfs snapshot create --config cluster/client.toml --name tuesday
+    mkfifo pipe
+    reelfs snapshot diff --config cluster/client.toml --from monday --to tuesday --removed >pipe &
+    exec 3<pipe
+    dd bs=1 count=1 status=none <&3 >paths
+    kill -KILL $!
+    if wait $!; then exit 1; fi
+    cat <&3 >>paths
+    test -s paths -a $(($(wc -c <paths) % $(head -n 1 paths | wc -c))) = 0
+  )sh"));
+}
+
+TEST_F(SnapshotBackupTest, RemovedPathAboveTheAtomicSizeOfAPipeNeedsAFile) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(mount_through_node(0, "studio"));
+  EXPECT_TRUE(run_script(R"sh(
+    set -eo pipefail
+    directory=studio/$(printf '%0250d/' {1..16})
+    name=$(printf '%078d' 1)
+    mkdir -p "$directory"
+    (cd "$directory" && touch "$name" 0)
+    reelfs snapshot create --config cluster/client.toml --name monday
+    (cd "$directory" && rm "$name" 0)
+    reelfs snapshot create --config cluster/client.toml --name tuesday
+    diff=(reelfs snapshot diff --config cluster/client.toml --from monday --to tuesday --removed)
+    if "${diff[@]}" | cat >paths; then exit 1; fi
+    test ! -s paths
+    "${diff[@]}" >paths
+    test "$(tail -n 1 paths | wc -c)" = 4097
+  )sh"));
+}
+
+TEST_F(SnapshotBackupTest, RepetitionAfterAKillDuringTheTransferGivesAnExactCopy) {
+  ASSERT_TRUE(extract_documented_script());
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(mount_through_node(0, "studio"));
+  EXPECT_TRUE(run_script(R"sh(
+    set -eo pipefail
+    mkdir studio/shot backup
+    reelfs snapshot create --config cluster/client.toml --name monday
+    head -c 4MiB /dev/urandom >studio/shot/frame
+    reelfs snapshot create --config cluster/client.toml --name tuesday
+    # At this rate the transfer would take 7 minutes.
+    setsid bash -c 'rsync() { command rsync --bwlimit=10 "$@"; }; . ./update-backup' - monday tuesday &
+    until find backup -type f -name '*frame*' | grep .; do kill -0 $! && sleep 0.05; done
+    kill -KILL -- -$!
+    if wait $!; then exit 1; fi
+    bash update-backup monday tuesday
+    rsync -aHXinc --delete studio/.snapshot/tuesday/ backup | diff /dev/null -
+  )sh"));
+}
+
+TEST_F(SnapshotBackupTest, PartlyUpdatedCopyIsNotUpdatedToAnotherSnapshot) {
+  ASSERT_TRUE(extract_documented_script());
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(mount_through_node(0, "studio"));
+  EXPECT_TRUE(run_script(R"sh(
+    set -eo pipefail
+    mkdir backup
+    for name in monday tuesday wednesday; do
+      rm -f studio/* && echo "$name" >"studio/$name"
+      reelfs snapshot create --config cluster/client.toml --name "$name"
+    done
+    bash <(sed '/^rm -rf "[$]staging"$/,$d' update-backup) monday tuesday
+    if bash update-backup monday wednesday; then exit 1; fi
+    bash update-backup monday tuesday
+    bash update-backup tuesday wednesday
+    rsync -aHXinc --delete studio/.snapshot/wednesday/ backup | diff /dev/null -
   )sh"));
 }
 

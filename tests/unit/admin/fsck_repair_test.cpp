@@ -1,9 +1,11 @@
 // Each kind of damage that a truncated or stale scan of release 0.2.0 can have left.
 #include <gmock/gmock.h>
 
+#include "admin/map_change.h"
 #include "admin/snapshot_diff.h"
 #include "admin/snapshots.h"
 #include "client/session/directory_reader.h"
+#include "controller/requests.h"
 #include "metadata/content/content_rows.h"
 #include "metadata/damage.h"
 #include "metadata/lock/lock_list.h"
@@ -235,6 +237,30 @@ TEST_F(FsckRepairTest, DiffOfASnapshotFromBeforeTheRepairFindsFilesBelowAWrongPa
   const auto diff = simulator_.run_task(compare_snapshots(connection, "monday", "tuesday"));
   ASSERT_TRUE(is_ok(diff));
   EXPECT_THAT(diff->changed_paths, ElementsAre("outer/inner", "outer/inner/new"));
+}
+
+TEST_F(FsckRepairTest, DiffOfASnapshotFromBeforeTheRepairFindsChangesBelowASurplusName) {
+  ClusterConnection& connection = cluster_->get_admin_connection();
+  const InodeId former_parent =
+      run_client(client::create_directories(*session_, {}, "/former")).value();
+  const auto diff_after_create = [&](const std::string& earlier_name, const std::string& name) {
+    EXPECT_TRUE(is_ok(run_client(session_->create_entry({.entry = {inner_, name}}))));
+    EXPECT_TRUE(is_ok(simulator_.run_task(create_snapshot(connection, name))));
+    return simulator_.run_task(compare_snapshots(connection, earlier_name, name));
+  };
+  set_entry(former_parent, "inner", {{inner_, FileType::kDirectory}});
+  ASSERT_TRUE(is_ok(simulator_.run_task(create_snapshot(connection, "monday"))));
+  ASSERT_TRUE(is_ok(
+      simulator_.run_task(change_cluster_map(connection, controller::AnnounceRecoveryRequest()))));
+  const SnapshotDiff diff = diff_after_create("monday", "tuesday").value();
+  EXPECT_THAT(diff.changed_paths, ElementsAre("former/inner", "former/inner/tuesday", "outer/inner",
+                                              "outer/inner/tuesday"));
+  set_entry(inner_, "loop", {{outer_, FileType::kDirectory}});
+  EXPECT_TRUE(has_error(diff_after_create("tuesday", "wednesday"), ErrorCode::kCorruptData));
+  expect_complete_repair();
+  ASSERT_TRUE(is_ok(simulator_.run_task(create_snapshot(connection, "thursday"))));
+  // The root, /outer and /outer/inner.
+  EXPECT_EQ(diff_after_create("thursday", "friday").value().listed_directory_count, 3);
 }
 
 TEST_F(FsckRepairTest, DiffFindsAHardLinkWithoutListingUnrelatedDirectories) {
