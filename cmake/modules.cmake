@@ -3,6 +3,12 @@ if(REELFS_SANITIZERS)
   set(test_name_prefix sanitized/)
 endif()
 
+# `make test` runs the tests with the label "processes" apart from the others. Each of them has this
+# many CPUs to itself, because it measures real time and pins threads.
+set(process_test_core_count 4)
+set(process_test_properties
+  LABELS processes PROCESSOR_AFFINITY ON PROCESSORS ${process_test_core_count})
+
 # Defines the library reelfs_<name> from the sources below the current directory, and the test
 # executable <name>_test from the sources below tests/unit/<name>.
 function(add_reelfs_module name)
@@ -39,9 +45,10 @@ endfunction()
 
 # Defines a GoogleTest executable in the build directory's tests/ and registers it with CTest.
 # With CORES_PER_CASE, CTest runs each test case separately and reserves that many cores for it.
+# With STARTS_PROCESSES, each case has process_test_properties and its own namespaces.
 # Otherwise it divides the cases among four processes.
 function(add_reelfs_test name)
-  cmake_parse_arguments(ARG "" "CORES_PER_CASE" "SOURCES;DEPENDS" ${ARGN})
+  cmake_parse_arguments(ARG "STARTS_PROCESSES" "CORES_PER_CASE" "SOURCES;DEPENDS" ${ARGN})
   add_executable(${name} ${ARG_SOURCES})
   target_include_directories(${name} PRIVATE ${CMAKE_SOURCE_DIR}/tests)
   split_unity_build_by_directory(${name})
@@ -49,11 +56,18 @@ function(add_reelfs_test name)
   target_compile_options(${name} PRIVATE -O0)
   target_link_libraries(${name} PRIVATE ${ARG_DEPENDS} GTest::gmock GTest::gtest_main)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
-  if(ARG_CORES_PER_CASE)
+  if(ARG_STARTS_PROCESSES)
+    # gtest_discover_tests starts the executable through this command.
+    set_target_properties(${name} PROPERTIES
+      CROSSCOMPILING_EMULATOR "${CMAKE_SOURCE_DIR}/scripts/reap_descendants.py;unshare;--mount")
+    set(case_properties ${process_test_properties})
+  elseif(ARG_CORES_PER_CASE)
+    set(case_properties PROCESSORS ${ARG_CORES_PER_CASE})
+  endif()
+  if(case_properties)
     include(GoogleTest)
     gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                         TEST_PREFIX "${test_name_prefix}"
-                         PROPERTIES PROCESSORS ${ARG_CORES_PER_CASE})
+                         TEST_PREFIX "${test_name_prefix}" PROPERTIES ${case_properties})
   else()
     foreach(shard_index RANGE 3)
       set(test_name ${test_name_prefix}${name}/${shard_index})

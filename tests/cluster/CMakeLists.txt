@@ -1,6 +1,6 @@
 # Tests of the reelfs executable, with real processes and mounts.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS mount/*.cpp nfs/*.cpp operations/*.cpp support/*.cpp)
-add_reelfs_test(cluster_test SOURCES ${sources} CORES_PER_CASE 2 DEPENDS reelfs_history)
+add_reelfs_test(cluster_test SOURCES ${sources} STARTS_PROCESSES DEPENDS reelfs_history)
 add_dependencies(cluster_test reelfs)
 target_compile_definitions(cluster_test PRIVATE
   REELFS_EXECUTABLE="$<TARGET_FILE:reelfs>" REELFS_SOURCE_DIRECTORY="${CMAKE_SOURCE_DIR}")
@@ -37,7 +37,7 @@ foreach(archive IN LISTS archives)
   set(name ${test_name_prefix}stored_cluster_opens/${archive_name})
   add_test(NAME ${name} COMMAND ${CMAKE_SOURCE_DIR}/scripts/stored-cluster verify ${archive})
   set_tests_properties(${name} PROPERTIES
-    PROCESSORS 2 COST 100 ENVIRONMENT REELFS_BUILD_DIRECTORY=${CMAKE_BINARY_DIR})
+    ${process_test_properties} COST 100 ENVIRONMENT REELFS_BUILD_DIRECTORY=${CMAKE_BINARY_DIR})
 endforeach()
 
 # Histories of real clients under faults. The second test shows that the check can fail.
@@ -54,7 +54,7 @@ if(NOT REELFS_SANITIZERS)
             unmount_data_disks restore_data_disks empty_disks)
   set_tests_properties(promises_hold promises_hold_with_data_disks promises_hold_with_stripes
     promise_check_detects_rollback PROPERTIES
-    PROCESSORS 6 COST 50 ENVIRONMENT REELFS_BUILD_DIRECTORY=${CMAKE_BINARY_DIR})
+    ${process_test_properties} PROCESSORS 8 COST 200 ENVIRONMENT REELFS_BUILD_DIRECTORY=${CMAKE_BINARY_DIR})
   set_tests_properties(promise_check_detects_rollback PROPERTIES
     PASS_REGULAR_EXPRESSION "violation in scope 'library-.*violation in scope 'nfs-")
 endif()
@@ -67,10 +67,11 @@ if(NOT REELFS_SANITIZERS)
     COMMAND ${CMAKE_SOURCE_DIR}/scripts/soak --nodes 3 --files 6000 --table-kib 2
             ${CMAKE_CURRENT_BINARY_DIR}/soak kill_cluster fail_reads fill_all_disks)
   set_tests_properties(soak_matches_model PROPERTIES
-    PROCESSORS 6 COST 50 ENVIRONMENT REELFS_BUILD_DIRECTORY=${CMAKE_BINARY_DIR})
+    ${process_test_properties} PROCESSORS 8 COST 200 ENVIRONMENT REELFS_BUILD_DIRECTORY=${CMAKE_BINARY_DIR})
 endif()
 
 if(NOT REELFS_SANITIZERS)
   add_test(NAME packages_need_no_system_library
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-packages $<TARGET_FILE:reelfs>)
+  set_tests_properties(packages_need_no_system_library PROPERTIES ${process_test_properties})
 endif()

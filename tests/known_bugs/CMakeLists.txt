@@ -11,7 +11,7 @@ foreach(case IN LISTS cases)
   string(JOIN / name known_bug ${script} ${variant})
   add_test(NAME ${name}
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run-case ${expectation} $<TARGET_FILE:reelfs> ${script})
-  set_tests_properties(${name} PROPERTIES PROCESSORS 2 SKIP_RETURN_CODE 77)
+  set_tests_properties(${name} PROPERTIES ${process_test_properties} COST 100 SKIP_RETURN_CODE 77)
   if(variant)
     set_tests_properties(${name} PROPERTIES ENVIRONMENT CASE=${variant})
   endif()

@@ -38,7 +38,14 @@ ClusterFixture::Outcome ClusterFixture::expect_failure(const std::string& script
 }
 
 ClusterFixture::Outcome ClusterFixture::start_cluster(size_t node_count) const {
-  return run_script(fmt::format("reelfs cluster start --directory cluster --nodes {}", node_count));
+  // The lane counts are those of a large machine, whatever CPUs the test has.
+  constexpr size_t kCoreCount = 32;
+  const controller::ClusterSpecification specification =
+      cli::size_local_cluster({.node_count = node_count}, kCoreCount, /*memory_bytes=*/0)
+          .specification;
+  return run_script(fmt::format(
+      "reelfs cluster start --directory cluster --nodes {} --metadata-lanes {} --data-lanes {}",
+      node_count, specification.metadata_lane_count, specification.data_lane_count));
 }
 
 ClusterFixture::Outcome ClusterFixture::start_node(size_t node_index) const {
