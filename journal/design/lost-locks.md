@@ -1,5 +1,7 @@
 # A lost lock stays in force on its mount
 
+[The fence of the whole mount](mount-fence.md) has replaced the rule and the search for holders below.
+
 [The fence](lock-covers-other-files.md) refused an expired holder's changes, but its mount gave the lock to the next local process at once. Both share one page cache, and neither a store nor
 the copy of a `write` sends a request first. [The review](../reviews/lock-files-and-expiry.md) found the consequences: the next holder read refused bytes, and its stores were discarded with the expired holder's.
 

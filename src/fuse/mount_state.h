@@ -44,7 +44,6 @@ struct FileHandle {
   Credentials credentials;
   client::OpenOptions options;
   std::shared_ptr<SessionFile> current;
-  pid_t opening_thread_id = 0;
   // The opener of a handle that can be mapped for writing, or 0 if /proc does not show it.
   std::optional<pid_t> mapping_process_id;
   // Of a write-back whose failure no unlock of that process has returned yet.
@@ -105,8 +104,9 @@ struct MountState {
   MountState(MountOptions mount_options, Process& process)
       : options(std::move(mount_options)),
         client(process.get_network(), options.client),
-        sessions(client,
-                 [this](InodeId inode) { return file_synchronizer.collect_other_stores(inode); }),
+        sessions(
+            client, [this](InodeId inode) { return file_synchronizer.collect_other_stores(inode); },
+            [this](const client::Session& session) { lost_locks.begin_fence(session); }),
         kernel(*this, process),
         file_notifier(kernel, nodes, process),
         blocking_inspection_pool(process, "inspect-slow", 1),

@@ -35,6 +35,7 @@ Task<Status> SessionProvider::adopt_session(SessionId id, Capability capability,
   CO_ASSIGN_OR_RETURN(session_, co_await client::Session::adopt_session(client_, id, capability,
                                                                         timeout, lost_writes_));
   session_->set_lock_release_handler(on_lock_release_);
+  session_->set_lock_loss_handler(on_lock_loss_);
   co_return Status();
 }
 
@@ -62,6 +63,7 @@ Task<> SessionProvider::restore_session(std::optional<Duration> timeout,
   if (session) {
     session_ = std::move(*session);
     session_->set_lock_release_handler(on_lock_release_);
+    session_->set_lock_loss_handler(on_lock_loss_);
   }
   completion.set_value(session ? Status() : make_error(std::move(session.error())));
 }

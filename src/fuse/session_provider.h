@@ -15,8 +15,11 @@ namespace reelfs::fuse {
 // was stopped, suspended or cut off, no operation starts until the session has been checked.
 class SessionProvider {
  public:
-  explicit SessionProvider(client::Client& client, client::LockReleaseHandler on_lock_release = {})
-      : client_(client), on_lock_release_(std::move(on_lock_release)) {}
+  explicit SessionProvider(client::Client& client, client::LockReleaseHandler on_lock_release = {},
+                           client::LockLossHandler on_lock_loss = {})
+      : client_(client),
+        on_lock_release_(std::move(on_lock_release)),
+        on_lock_loss_(std::move(on_lock_loss)) {}
 
   // Returns nullptr if there is no session or it is known to have ended.
   [[nodiscard]] std::shared_ptr<client::Session> find_current_session() const {
@@ -40,6 +43,7 @@ class SessionProvider {
 
   client::Client& client_;
   client::LockReleaseHandler on_lock_release_;
+  client::LockLossHandler on_lock_loss_;
   std::shared_ptr<client::Session> session_;
   std::shared_ptr<client::LostWrites> lost_writes_ = std::make_shared<client::LostWrites>();
   // When the request was sent that last created or checked the session.

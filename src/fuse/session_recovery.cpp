@@ -56,7 +56,6 @@ Task<> recover_handles_after_expiries(MountState& state) {
     }
     co_await (*session)->wait_until_ended();
     if (state.is_stopping) break;
-    scope.spawn_task(state.lost_locks.identify_holders());
     drop_pages_of_failed_handles(state);
   }
 }

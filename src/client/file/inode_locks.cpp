@@ -61,13 +61,15 @@ Task<Result<std::optional<FileLock>>> InodeLocks::set_lock(const OpenFile* file,
   const bool acquires = lock.type != LockType::kUnlock;
   const HeldRange change{.lock = lock, .file = file, .request_time = get_loop().get_time()};
   // Recorded first, because a request that is cancelled may still take effect.
-  if (acquires) ranges_.push_back(change);
+  if (acquires) ranges_.emplace_back(change).is_pending = true;
   auto conflict = co_await send_change(lock);
   const bool is_applied = conflict && !*conflict;
   Status status;
   if (is_applied && acquires) {
     inode_.invalidate_content();
     if (on_grant) status = co_await on_grant();
+    // The end of the session has not counted this range as lost.
+    if (status) status = inode_.get_session().check_not_ended();
   }
   if (acquires) ranges_.pop_back();
   if (!status) {
@@ -106,25 +108,6 @@ Task<Status> InodeLocks::release_file(const OpenFile* file) {
   return release_ranges([file](const HeldRange& range) { return range.file == file; });
 }
 
-Task<> InodeLocks::record_expired_request(const OpenFile* file, FileLock lock) {
-  if (lock.type == LockType::kShared) co_return;
-  const Semaphore::Permit permit = co_await mutex_.acquire();
-  // The range stays, so that `file` keeps failing.
-  const bool is_unlock = lock.type == LockType::kUnlock;
-  for (HeldRange range : list_replaced_ranges(lock)) {
-    if (range.file != file || range.is_abandoned == is_unlock) continue;
-    range.is_abandoned = is_unlock;
-    range.is_refused = !is_unlock;
-    range.lock.process_id = lock.process_id;
-    apply_change(range);
-  }
-  // After the error of its first unlock, SQLite omits that of its shared range.
-  for (HeldRange& range : ranges_) {
-    range.is_abandoned |= is_unlock && range.file == file && range.lock.type == LockType::kShared &&
-                          has_same_owner(range.lock, lock);
-  }
-}
-
 void InodeLocks::forget_file(const OpenFile* file) {
   for (HeldRange& range : ranges_) {
     if (range.file == file) range.file = nullptr;
@@ -135,21 +118,14 @@ bool InodeLocks::has_locks_of(const OpenFile* file) const {
   return std::ranges::find(ranges_, file, &HeldRange::file) != ranges_.end();
 }
 
+bool InodeLocks::has_granted_locks() const {
+  return !std::ranges::all_of(ranges_, &HeldRange::is_pending);
+}
+
 std::vector<FileLock> InodeLocks::list_locks(const OpenFile* file) const {
   std::vector<FileLock> locks;
   for (const HeldRange& range : ranges_) {
-    if (!range.is_abandoned && (file == nullptr || range.file == file)) locks.push_back(range.lock);
-  }
-  return locks;
-}
-
-std::vector<FileLock> InodeLocks::list_granted_locks_in_range(const OpenFile* file,
-                                                              const FileLock& lock) const {
-  std::vector<FileLock> locks;
-  for (const HeldRange& range : ranges_) {
-    if (range.file == file && !range.is_abandoned && !range.is_refused &&
-        range.lock.family == lock.family && has_common_byte(range.lock, lock))
-      locks.push_back(range.lock);
+    if (range.file == file && !range.is_abandoned && !range.is_pending) locks.push_back(range.lock);
   }
   return locks;
 }
@@ -253,7 +229,7 @@ void InodeLocks::apply_change(HeldRange change) {
                                  ? last_byte + 1 == requested.first_byte
                                  : first_byte - 1 == requested.last_byte;
     if (is_adjacent && part.lock.type == requested.type && part.file == change.file &&
-        part.is_abandoned == change.is_abandoned && part.is_refused == change.is_refused) {
+        part.is_abandoned == change.is_abandoned && !part.is_pending) {
       change.lock.first_byte = std::min(change.lock.first_byte, first_byte);
       change.lock.last_byte = std::max(change.lock.last_byte, last_byte);
       change.request_time = std::min(change.request_time, part.request_time);

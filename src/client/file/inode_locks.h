@@ -59,10 +59,6 @@ class InodeLocks {
   // Like release_owner, for the ranges that were last locked through `file`. Their owner keeps its
   // other ranges, because the kernel reuses the owner id of a closed file before it releases that.
   Task<Status> release_file(const OpenFile* file);
-  // Records a call that fails because the session has ended. After an unlock, list_locks
-  // omits its bytes and the owner's shared ranges until the next exclusive request, whose error the
-  // caller may ignore.
-  Task<> record_expired_request(const OpenFile* file, FileLock lock);
   // Called when `file` is destroyed. Its owners keep their locks.
   void forget_file(const OpenFile* file);
 
@@ -70,11 +66,10 @@ class InodeLocks {
   [[nodiscard]] bool is_idle() const { return !is_repeating_release_; }
   [[nodiscard]] bool has_locks() const { return !ranges_.empty(); }
   [[nodiscard]] bool has_locks_of(const OpenFile* file) const;
-  // Omits the ranges that are being released, and with `file` those of other files.
-  [[nodiscard]] std::vector<FileLock> list_locks(const OpenFile* file = nullptr) const;
-  // The same without refused requests, for the family and the bytes of `lock`.
-  [[nodiscard]] std::vector<FileLock> list_granted_locks_in_range(const OpenFile* file,
-                                                                  const FileLock& lock) const;
+  // True if a lock has been granted to a caller, and the shard has not confirmed its release.
+  [[nodiscard]] bool has_granted_locks() const;
+  // Omits the ranges that are being requested or released, and those of other files.
+  [[nodiscard]] std::vector<FileLock> list_locks(const OpenFile* file) const;
   // Returns the offsets at which an exclusive lock begins, and those that follow its last byte.
   [[nodiscard]] std::vector<uint64_t> list_boundaries() const;
 
@@ -90,8 +85,8 @@ class InodeLocks {
     bool is_abandoned = false;
     // None of its bytes has been locked without interruption since before this time.
     TimePoint request_time = TimePoint::min();
-    // It was requested again after the session had ended.
-    bool is_refused = false;
+    // Its set_lock has not returned.
+    bool is_pending = false;
 
     void transfer_state(auto& archive);
   };

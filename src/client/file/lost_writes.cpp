@@ -19,9 +19,23 @@ Status LostWrites::Observer::get_write_error() const {
   return make_error(*error_code_);
 }
 
+Status LostWrites::Observer::get_read_error(bool is_direct) const {
+  return has_only_discarded_stores_ && !is_direct ? Status() : get_write_error();
+}
+
+void LostWrites::record_discarded_store(InodeId inode, ErrorCode code) {
+  std::vector<Observer*> readers = list_observers(inode);
+  std::erase_if(readers, [](const Observer* observer) {
+    return !observer->get_read_error(/*is_direct=*/false);
+  });
+  record_loss(inode, code);
+  for (Observer* observer : readers) observer->has_only_discarded_stores_ = true;
+}
+
 void LostWrites::record_loss(InodeId inode, ErrorCode code) {
   losses_[inode] = {code};
   for (Observer* observer : list_observers(inode)) {
+    observer->has_only_discarded_stores_ = false;
     if (!observer->error_code_) observer->error_code_ = code;
   }
 }

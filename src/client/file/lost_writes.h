@@ -31,6 +31,8 @@ class LostWrites {
     [[nodiscard]] bool has_seen_loss() const { return error_code_.has_value(); }
     // Returns the first loss of a writable file.
     [[nodiscard]] Status get_write_error() const;
+    // The same, unless only stores were discarded and the read may use a cache.
+    [[nodiscard]] Status get_read_error(bool is_direct) const;
 
     void transfer_state(auto& archive);
 
@@ -41,9 +43,13 @@ class LostWrites {
     InodeId inode_;
     bool is_writable_;
     std::optional<ErrorCode> error_code_;
+    bool has_only_discarded_stores_ = false;
   };
 
   void record_loss(InodeId inode, ErrorCode code);
+  // The same for a store to a mapping, which any process of the mount may have made. Reads through
+  // the page cache continue, because their error would raise SIGBUS in all of those processes.
+  void record_discarded_store(InodeId inode, ErrorCode code);
   // Returns the inode's loss as the result of an fsync, a lock call, a rename or a link.
   Status report_loss(InodeId inode);
   // For an inode that was truncated to the size 0, which would also have removed the lost data.

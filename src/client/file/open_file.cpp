@@ -42,7 +42,7 @@ Task<Result<Bytes>> OpenFile::read_at(uint64_t offset, size_t length, bool is_di
   }
   CO_RETURN_IF_ERROR(inode_->get_session().check_not_ended());
   // The content would lack a write that has returned success.
-  CO_RETURN_IF_ERROR(losses_.get_write_error());
+  CO_RETURN_IF_ERROR(losses_.get_read_error(is_direct || options_.is_direct));
 
   std::string content;
   while (content.size() < length) {
@@ -200,19 +200,9 @@ Task<Result<std::optional<FileLock>>> OpenFile::test_lock(FileLock lock) {
   return inode_->get_locks().test_lock(lock);
 }
 
-Task<> OpenFile::record_expired_lock_request(FileLock lock) {
-  return inode_->get_locks().record_expired_request(this, lock);
-}
-
 bool OpenFile::has_locks() const { return inode_->get_locks().has_locks_of(this); }
 
 std::vector<FileLock> OpenFile::list_locks() const { return inode_->get_locks().list_locks(this); }
-
-std::vector<FileLock> OpenFile::list_granted_locks_in_range(const FileLock& lock) const {
-  return inode_->get_locks().list_granted_locks_in_range(this, lock);
-}
-
-bool OpenFile::is_inode_locked() const { return !inode_->get_locks().list_locks().empty(); }
 
 std::vector<uint64_t> OpenFile::list_lock_boundaries() const {
   return inode_->get_locks().list_boundaries();

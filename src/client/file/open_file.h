@@ -117,16 +117,11 @@ class OpenFile {
   // Waits until the lock is acquired. Deadlocks are not detected.
   Task<Status> wait_for_lock(FileLock lock, Interruption* interruption = nullptr,
                              LockGrantHandler on_grant = {});
-  // See InodeLocks::record_expired_request.
-  Task<> record_expired_lock_request(FileLock lock);
   // F_GETLK.
   Task<Result<std::optional<FileLock>>> test_lock(FileLock lock);
   // These three cover the ranges that were last locked through this file.
   [[nodiscard]] bool has_locks() const;
   [[nodiscard]] std::vector<FileLock> list_locks() const;
-  [[nodiscard]] std::vector<FileLock> list_granted_locks_in_range(const FileLock& lock) const;
-  // True if InodeLocks::list_locks has a range of any file of the session.
-  [[nodiscard]] bool is_inode_locked() const;
   // See InodeLocks::list_boundaries.
   [[nodiscard]] std::vector<uint64_t> list_lock_boundaries() const;
 

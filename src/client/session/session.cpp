@@ -313,10 +313,13 @@ Task<> Session::wait_until_ended() {
 
 void Session::mark_ended() {
   if (has_ended_) return;
+  bool has_lost_lock = false;
   for (const auto& [id, inode] : open_inodes_) {
+    has_lost_lock |= inode->get_locks().has_granted_locks();
     if (!inode->get_write_buffer().is_empty()) inode->record_lost_write(ErrorCode::kSessionExpired);
   }
   has_ended_ = true;
+  if (has_lost_lock && on_lock_loss_) on_lock_loss_(*this);
   end_waiters_.notify_all();
 }
 

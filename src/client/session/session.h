@@ -22,6 +22,8 @@ namespace reelfs::client {
 // Runs before a lock on the inode is released or downgraded, to pass on writes that the session has
 // not received yet.
 using LockReleaseHandler = std::function<Task<>(InodeId)>;
+// Runs when the session ends with a granted lock whose release the shard has not confirmed.
+using LockLossHandler = std::function<void(const Session&)>;
 
 // A client's identity in the cluster: its exactly-once mutations, open files and locks.
 //
@@ -111,6 +113,7 @@ class Session {
   void set_lock_release_handler(LockReleaseHandler handler) {
     on_lock_release_ = std::move(handler);
   }
+  void set_lock_loss_handler(LockLossHandler handler) { on_lock_loss_ = std::move(handler); }
   // Keeps `inode` from being reclaimed while the result exists, without opening it. See
   // OpenOptions::round_count_before_lookup.
   std::shared_ptr<OpenInode> hold_found_inode(InodeId inode,
@@ -177,6 +180,7 @@ class Session {
   WaitList end_waiters_;
   std::shared_ptr<LostWrites> lost_writes_;
   LockReleaseHandler on_lock_release_;
+  LockLossHandler on_lock_loss_;
   Duration keep_alive_interval_{};
   TimePoint renewal_time_;
   // The cache checks permissions, so it needs the ids that the server would use.

@@ -40,6 +40,7 @@ class Request {
   [[nodiscard]] bool requires_groups(uint32_t opcode) const;
   [[nodiscard]] Credentials read_credentials() const;
   [[nodiscard]] pid_t get_thread_id() const { return fuse_req_ctx(handle_)->pid; }
+  [[nodiscard]] FenceEpoch get_fence_epoch() const { return fence_epoch_; }
   // 0 unless the request creates an inode.
   [[nodiscard]] mode_t get_umask() const { return fuse_req_ctx(handle_)->umask & ACCESSPERMS; }
   [[nodiscard]] bool is_caller_visible() const { return is_thread_visible(get_thread_id()); }
@@ -95,6 +96,7 @@ class Request {
   MountState& state_;
   fuse_req_t handle_;
   BackgroundRequests::Registration registration_{state_.background_requests};
+  FenceEpoch fence_epoch_ = state_.lost_locks.record_request(state_.kernel.get_request());
   std::shared_ptr<client::Session> session_;
   LinkObservation start_observation_;
   std::optional<std::vector<GroupId>> groups_;

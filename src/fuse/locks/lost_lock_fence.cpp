@@ -1,26 +1,35 @@
 #include "fuse/locks/lost_lock_fence.h"
 
+#include <absl/strings/str_join.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "fuse/kernel/kernel_request.h"
-#include "fuse/mount_state.h"
+#include "fuse/kernel/request.h"
+#include "fuse/page_cache/write_back.h"
 
 namespace reelfs::fuse {
 namespace {
 
-// A read of /proc can wait for the request that is being checked.
-constexpr Duration kHolderInspectionTimeout = 10s;
+constexpr Duration kDiscardRetryInterval = 1s;
 
-std::vector<FileLock> list_lost_ranges(const std::weak_ptr<SessionFile>& file) {
-  const std::shared_ptr<SessionFile> open = file.lock();
-  return open ? open->file->list_locks() : std::vector<FileLock>();
+// Returns the path at which the kernel has last found the file, or an empty string.
+std::string format_last_path(MountState& state, KernelNodeId node) {
+  const KernelName& name = state.nodes.get_node(node).last_file_name;
+  std::optional<KernelPath> path = state.nodes.find_path(name.parent);
+  if (!path || name.name.empty()) return {};
+  path->names.push_back(name.name);
+  return fmt::format("{}/{}", state.options.mount_point, absl::StrJoin(path->names, "/"));
 }
 
-pid_t get_opener(const FileHandle& handle) {
-  return handle.mapping_process_id.value_or(handle.opening_thread_id);
+// True if `request`, in the kernel's format, can give a page its content.
+bool may_fill_pages(const char* request) {
+  const uint32_t opcode = parse_request_header(request).opcode;
+  return opcode == FUSE_READ ||
+         (opcode == FUSE_WRITE &&
+          (parse_request_body<fuse_write_in>(request).write_flags & FUSE_WRITE_CACHE) == 0);
 }
 
 }  // namespace
@@ -47,143 +56,164 @@ bool is_change_request(const char* request) {
   }
 }
 
-bool LostLockFence::has_lost_locks() {
-  const auto session = state_.sessions.find_current_session();
-  if (!session || session->get_id() != searched_session_) add_locks_of_ended_sessions();
-  searched_session_ = session ? session->get_id() : SessionId();
-  std::erase_if(locks_, [](const auto& lock) { return list_lost_ranges(lock.open).empty(); });
-  return !locks_.empty();
-}
-
-Task<Status> LostLockFence::check_caller(pid_t thread_id) {
-  // The daemon can be a descendant of a holder.
-  if (!has_lost_locks() || is_own_thread(thread_id)) co_return Status();
-  co_return co_await check_holders(std::vector(1, thread_id), std::nullopt);
-}
-
-Task<Status> LostLockFence::check_write_back(KernelNodeId node) {
-  if (!has_lost_locks()) co_return Status();
-  std::vector<pid_t> process_ids;
-  for (auto entry = state_.writable_handles.lower_bound({node, HandleId()});
-       entry != state_.writable_handles.end() && entry->first.first == node; ++entry) {
-    const FileHandle& handle = *entry->second;
-    if (!handle.mapping_process_id) continue;
-    if (handle.current->session->has_ended() && handle.current->file->is_inode_locked())
-      co_return make_error(ErrorCode::kSessionExpired);
-    process_ids.push_back(*handle.mapping_process_id);
+void LostLockFence::begin_fence(const client::Session& session) {
+  if (state_.is_stopping) return;
+  for (const HandleId id : state_.files.list_ids()) {
+    const SessionFile& open = *state_.files.get_handle(id).current;
+    if (open.session.get() != &session) continue;
+    for (const FileLock& lock : open.file->list_locks())
+      locks_[open.file->get_inode()].push_back({id, lock});
   }
-  co_return co_await check_holders(std::move(process_ids), state_.nodes.get_node(node).inode);
+  // The stores under a lock that was closed during the outage can still be in the kernel.
+  if (locks_.empty()) {
+    start_discard();
+  } else {
+    state_.requests.spawn_task(reporter_.log_locks(describe_locks()));
+  }
 }
 
-Status LostLockFence::check_lock_request(InodeId inode, const FileLock& lock) {
-  Status status;
-  if (lock.type == LockType::kUnlock) return status;
-  for (const LostLock& lost : list_locks_of_inode(inode)) {
-    for (const FileLock& range : lost.open.lock()->file->list_granted_locks_in_range(lock)) {
-      // The kernel reuses the owner id of a closed file.
-      if (range.owner == lock.owner && state_.files.find_handle(lost.handle) != nullptr)
-        return make_error(ErrorCode::kSessionExpired);
-      if (range.type == LockType::kExclusive || lock.type == LockType::kExclusive)
-        status = make_error(ErrorCode::kLockConflict);
+FenceEpoch LostLockFence::record_request(const char* request) {
+  if (!empty_nodes_.empty() && may_fill_pages(request))
+    empty_nodes_.erase(KernelNodeId(parse_request_header(request).nodeid));
+  return epoch_;
+}
+
+// A write can hold the lock of a page, so a change cannot wait for the discard.
+Task<Status> LostLockFence::check_change(const Request& request) {
+  // The daemon's own calls change only the kernel's state.
+  if (!is_fenced(request) || is_own_thread(request.get_thread_id())) co_return Status();
+  co_await reporter_.notify_caller(describe_locks(), request.get_thread_id(),
+                                   request.get_primary_credentials().user);
+  co_return make_error(ErrorCode::kSessionExpired);
+}
+
+Status LostLockFence::check_write_back(const Request& request, KernelNodeId node) const {
+  if (!is_fenced(request) && !discarding_nodes_.contains(node)) return {};
+  return make_error(ErrorCode::kSessionExpired);
+}
+
+Task<Status> LostLockFence::check_lock_request(const Request& request) {
+  co_await wait_for_discard();
+  if (locks_.empty()) co_return Status();
+  co_return co_await check_change(request);
+}
+
+Task<> LostLockFence::record_unlock(InodeId inode, FileLock unlock) {
+  if (!locks_.contains(inode)) co_return;
+  std::vector<LostRange> remaining_ranges;
+  for (const LostRange& range : locks_.at(inode)) {
+    const FileLock& lock = range.lock;
+    if (lock.owner != unlock.owner || lock.family != unlock.family) {
+      remaining_ranges.push_back(range);
+      continue;
+    }
+    if (lock.first_byte < unlock.first_byte) {
+      remaining_ranges.emplace_back(range).lock.last_byte =
+          std::min(lock.last_byte, unlock.first_byte - 1);
+    }
+    if (lock.last_byte > unlock.last_byte) {
+      remaining_ranges.emplace_back(range).lock.first_byte =
+          std::max(lock.first_byte, unlock.last_byte + 1);
     }
   }
-  return status;
+  replace_ranges(inode, std::move(remaining_ranges));
+  co_await wait_for_discard();
 }
 
-Task<> LostLockFence::release_locks(InodeId inode, FileLock unlock) {
-  if (list_locks_of_inode(inode).empty()) co_return;
-  co_await state_.file_synchronizer.collect_other_stores(inode);
-  for (const LostLock& lost : list_locks_of_inode(inode)) {
-    if (const std::shared_ptr<SessionFile> open = lost.open.lock())
-      co_await open->file->record_expired_lock_request(unlock);
+Task<> LostLockFence::record_close(HandleId id, LockOwnerId owner) {
+  const InodeId inode = state_.files.get_handle(id).current->file->get_inode();
+  co_await record_unlock(inode, FileLock{.owner = owner});
+  if (locks_.size() == 1 &&
+      std::ranges::all_of(locks_.begin()->second,
+                          [id](const LostRange& range) { return range.handle == id; })) {
+    co_await discard_pages_before_release();
   }
 }
 
-Task<> LostLockFence::record_close(HandleId id, LockOwnerId owner, pid_t thread_id) {
-  if (!has_lost_locks()) co_return;
-  add_sharing_process(id, read_process_id(thread_id));
-  co_await release_locks(state_.files.get_handle(id).current->file->get_inode(),
-                         FileLock{.owner = owner});
+void LostLockFence::record_release(InodeId inode, HandleId id) {
+  if (!locks_.contains(inode)) return;
+  std::vector<LostRange> ranges = locks_.at(inode);
+  std::erase_if(ranges, [id](const LostRange& range) { return range.handle == id; });
+  replace_ranges(inode, std::move(ranges));
 }
 
-Task<> LostLockFence::identify_holders() {
-  if (has_lost_locks()) static_cast<void>(co_await check_holders({}, std::nullopt));
+bool LostLockFence::is_fenced(const Request& request) const {
+  return !locks_.empty() || request.get_fence_epoch() != epoch_;
 }
 
-void LostLockFence::add_sharing_process(HandleId id, pid_t process_id) {
-  const auto lock = std::ranges::find(locks_, id, &LostLock::handle);
-  if (lock != locks_.end()) lock->sharing_processes.insert(process_id);
-}
-
-void LostLockFence::add_locks_of_ended_sessions() {
-  std::set<HandleId> known_handles;
-  for (const LostLock& lock : locks_) known_handles.insert(lock.handle);
-  for (const HandleId id : state_.files.list_ids()) {
-    const FileHandle& handle = state_.files.get_handle(id);
-    if (!handle.current->session->has_ended() || known_handles.contains(id)) continue;
-    const std::vector<FileLock> ranges = handle.current->file->list_locks();
-    if (ranges.empty()) continue;
-    spdlog::warn(
-        "process {} has lost its lock on inode {}; until it unlocks or closes that file, all "
-        "changes by its holders and their descendants fail with EIO, and the lock excludes the "
-        "other processes of this mount",
-        ranges.front().process_id, handle.current->file->get_inode());
-    locks_.push_back({id, handle.current, get_opener(handle)});
+std::vector<LostLockDescription> LostLockFence::describe_locks() const {
+  std::vector<LostLockDescription> descriptions;
+  for (const auto& [inode, ranges] : locks_) {
+    if (descriptions.size() == FenceReporter::kMaximumLockCount) break;
+    const FileHandle& handle = state_.files.get_handle(ranges.front().handle);
+    descriptions.push_back({inode, format_last_path(state_, handle.node), handle.credentials.user,
+                            static_cast<pid_t>(ranges.front().lock.process_id)});
   }
+  return descriptions;
 }
 
-std::vector<LostLockFence::LostLock> LostLockFence::list_locks_of_inode(InodeId inode) {
-  if (!has_lost_locks()) return {};
-  std::vector<LostLock> locks = locks_;
-  std::erase_if(locks, [inode](const LostLock& lock) {
-    return lock.open.lock()->file->get_inode() != inode;
-  });
-  return locks;
-}
-
-LockOrigin LostLockFence::describe_origin(const LostLock& lock) const {
-  const client::OpenFile& file = *lock.open.lock()->file;
-  LockOrigin origin{.inode = file.get_inode(),
-                    .opener = lock.opener,
-                    .sharing_processes = lock.sharing_processes};
-  for (const FileLock& range : file.list_locks()) {
-    origin.requesting_processes.insert(static_cast<pid_t>(range.process_id));
-    origin.has_flock |= range.family == LockFamily::kFlock;
-  }
-  for (const HandleId id : state_.files.list_ids()) {
-    const FileHandle& handle = state_.files.get_handle(id);
-    if (handle.current->file->get_inode() == origin.inode && get_opener(handle) != lock.opener)
-      origin.other_openers.insert(get_opener(handle));
-  }
-  return origin;
-}
-
-Task<Status> LostLockFence::check_holders(std::vector<pid_t> thread_ids,
-                                          std::optional<InodeId> mapped_inode) {
-  struct Inspection {
-    std::map<HandleId, LockOrigin> origins;
-    bool is_fenced = false;
-  };
-  const auto inspection = std::make_shared<Inspection>();
-  for (const LostLock& lock : locks_) inspection->origins[lock.handle] = describe_origin(lock);
-  const auto inspect = [inspection, thread_ids, mapped_inode, device = state_.device] {
-    ProcessInspector processes(device);
-    for (auto& [id, origin] : inspection->origins) {
-      const LockHolders holders(processes, origin);
-      inspection->is_fenced |= mapped_inode && holders.may_map_inode(*mapped_inode);
-      for (const pid_t thread_id : thread_ids)
-        inspection->is_fenced |= holders.includes_thread(thread_id);
-      origin.sharing_processes = holders.get_processes();
+std::set<KernelNodeId> LostLockFence::list_possibly_dirty_nodes() const {
+  std::set<KernelNodeId> nodes;
+  for (const auto& [key, handle] : state_.writable_handles) {
+    const auto discard = empty_nodes_.find(handle->node);
+    if ((discard == empty_nodes_.end() || !discard->second.is_ready()) &&
+        may_have_dirty_pages(state_, handle->node)) {
+      nodes.insert(handle->node);
     }
-  };
-  const Future<bool> completion =
-      state_.kernel.start_work(state_.blocking_inspection_pool, inspect);
-  if (!co_await completion.wait_for(kHolderInspectionTimeout))
-    co_return make_error(ErrorCode::kSessionExpired);
-  for (const auto& [id, origin] : inspection->origins) {
-    for (const pid_t process_id : origin.sharing_processes) add_sharing_process(id, process_id);
   }
-  co_return inspection->is_fenced ? make_error(ErrorCode::kSessionExpired) : Status();
+  return nodes;
+}
+
+void LostLockFence::replace_ranges(InodeId inode, std::vector<LostRange> ranges) {
+  if (!ranges.empty()) {
+    locks_[inode] = std::move(ranges);
+    return;
+  }
+  locks_.erase(inode);
+  if (!locks_.empty()) return;
+  spdlog::info("no descriptor has a lost lock; {} accepts changes again",
+               state_.options.mount_point);
+  start_discard();
+}
+
+// No lock is granted during the discard, so no other fence can begin.
+void LostLockFence::start_discard() {
+  epoch_ = epoch_.get_next();
+  discarding_nodes_ = list_possibly_dirty_nodes();
+  empty_nodes_.clear();
+  if (!discarding_nodes_.empty()) state_.requests.spawn_task(discard_pages(discarding_nodes_));
+}
+
+// Clean pages are dropped too, because they can have the bytes of a refused write.
+Task<> LostLockFence::discard_pages(std::set<KernelNodeId> nodes) {
+  for (const KernelNodeId node : nodes) {
+    while (true) {
+      const Status status = co_await drop_all_mapped_pages(state_, node);
+      // A stopping mount refuses every write-back.
+      if (status || state_.is_stopping) break;
+      spdlog::error("cannot discard the pages of node {} after a lost lock: {}", node,
+                    describe_error(status.error()));
+      co_await sleep_for(kDiscardRetryInterval);
+    }
+    discarding_nodes_.erase(node);
+  }
+  discard_waiters_.notify_all();
+}
+
+// The kernel releases a flock or an OFD lock only after close has returned, and a discard that
+// began then would include the program's next stores. After this one, each store needs a read,
+// which the kernel queues behind the release.
+Task<> LostLockFence::discard_pages_before_release() {
+  for (const KernelNodeId node : list_possibly_dirty_nodes()) {
+    if (locks_.empty() || !may_have_dirty_pages(state_, node)) continue;
+    const Future<bool> completion = empty_nodes_[node] = Future<bool>();
+    // After an error, the discard that follows the release includes the node.
+    if (co_await drop_all_mapped_pages(state_, node)) completion.set_value(true);
+  }
+}
+
+Task<> LostLockFence::wait_for_discard() {
+  while (!discarding_nodes_.empty()) co_await discard_waiters_.wait();
 }
 
 }  // namespace reelfs::fuse

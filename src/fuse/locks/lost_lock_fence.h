@@ -1,68 +1,81 @@
 #pragma once
 
-#include <memory>
-#include <optional>
+#include <map>
+#include <set>
 #include <vector>
 
 #include "client/session/session.h"
-#include "fuse/locks/lock_holders.h"
+#include "fuse/locks/fence_reporter.h"
 #include "fuse/nodes/node_table.h"
 
 namespace reelfs::fuse {
 
 struct MountState;
-struct SessionFile;
+class Request;
+
+// Counts the fences of a mount whose last lost lock has been released.
+using FenceEpoch = StrongId<struct FenceEpochTag, uint64_t>;
 
 // True if `request`, in the kernel's format, changes a name or an attribute. Writes are
 // checked when their handle has chosen its session.
 [[nodiscard]] bool is_change_request(const char* request);
 
-// A lock that has ended with its session stays in force on its mount until its holder unlocks it or
-// closes its file. Meanwhile it excludes the mount's other processes, because they share the
-// holder's pages. It can protect any file, and the servers accept every change of the next session,
-// so the mount also refuses the changes of its holders. See journal/design/lost-locks.md.
+// A lock can protect any file, its holder can delegate to any process, and the servers accept every
+// change of a mount's next session. So after a session has ended with a lock, the mount refuses all
+// changes, write-backs and lock requests until every lost lock is unlocked or closed. It then
+// discards the pages that can be dirty. See journal/design/mount-fence.md.
 class LostLockFence {
  public:
-  explicit LostLockFence(MountState& state) : state_(state) {}
+  explicit LostLockFence(MountState& state) : state_(state), reporter_(state) {}
 
-  // False if the checks below cannot fail now. Reads no /proc.
-  [[nodiscard]] bool has_lost_locks();
-  // These return kSessionExpired for a change that must not be made. They must follow the choice
-  // of the session that would send it.
-  Task<Status> check_caller(pid_t thread_id);
-  // A write-back has no caller, so this checks every process that can have mapped the node.
-  Task<Status> check_write_back(KernelNodeId node);
-  // Precedes a request for `lock` in a later session. Returns kLockConflict if a lost lock excludes
-  // it, and kSessionExpired if its own owner has lost some of these bytes.
-  [[nodiscard]] Status check_lock_request(InodeId inode, const FileLock& lock);
-  // Ends the lost locks that `unlock` covers, through whichever descriptor they were taken. It
-  // first discards the holders' stores.
-  Task<> release_locks(InodeId inode, FileLock unlock);
-  // The same for the close of a descriptor, which also precedes the end of a flock.
-  Task<> record_close(HandleId id, LockOwnerId owner, pid_t thread_id);
-  // Finds the holders after an expiry, before they can close the locked files.
-  Task<> identify_holders();
-  // Makes the next check search for lost locks again.
-  void invalidate_search() { searched_session_ = SessionId(); }
+  // Must be called when `session` ends with a lock whose release is unconfirmed.
+  void begin_fence(const client::Session& session);
+  [[nodiscard]] bool is_active() const { return !locks_.empty() || !discarding_nodes_.empty(); }
+  // Must be called when `request`, in the kernel's format, is dispatched. It can wait for a session
+  // until after the fence, so the checks below use the returned epoch.
+  [[nodiscard]] FenceEpoch record_request(const char* request);
+
+  // These return kSessionExpired for a request that must be refused. They must follow the choice of
+  // the session that would send it.
+  Task<Status> check_change(const Request& request);
+  [[nodiscard]] Status check_write_back(const Request& request, KernelNodeId node) const;
+  // A blocking request fails too, because its caller can be the holder of the lost lock.
+  Task<Status> check_lock_request(const Request& request);
+
+  // Ends the lost locks that `unlock` covers, through whichever descriptor they were taken. If no
+  // other remains, it returns after the discard, so that later stores are kept.
+  Task<> record_unlock(InodeId inode, FileLock unlock);
+  // The same for the close of a descriptor of the handle `id`.
+  Task<> record_close(HandleId id, LockOwnerId owner);
+  // Ends the lost locks of the handle `id`, which the kernel has released.
+  void record_release(InodeId inode, HandleId id);
 
  private:
-  struct LostLock {
+  struct LostRange {
     HandleId handle;
-    std::weak_ptr<SessionFile> open;
-    pid_t opener = 0;
-    std::set<pid_t> sharing_processes;
+    FileLock lock;
   };
 
-  void add_locks_of_ended_sessions();
-  void add_sharing_process(HandleId id, pid_t process_id);
-  [[nodiscard]] std::vector<LostLock> list_locks_of_inode(InodeId inode);
-  [[nodiscard]] LockOrigin describe_origin(const LostLock& lock) const;
-  Task<Status> check_holders(std::vector<pid_t> thread_ids, std::optional<InodeId> mapped_inode);
+  [[nodiscard]] bool is_fenced(const Request& request) const;
+  [[nodiscard]] std::vector<LostLockDescription> describe_locks() const;
+  [[nodiscard]] std::set<KernelNodeId> list_possibly_dirty_nodes() const;
+  void replace_ranges(InodeId inode, std::vector<LostRange> ranges);
+  void start_discard();
+  Task<> discard_pages(std::set<KernelNodeId> nodes);
+  Task<> discard_pages_before_release();
+  Task<> wait_for_discard();
 
   MountState& state_;
-  // The current session at the last search for lost locks, or SessionId() if there was none.
-  SessionId searched_session_;
-  std::vector<LostLock> locks_;
+  FenceReporter reporter_;
+  // No value is empty.
+  std::map<InodeId, std::vector<LostRange>> locks_;
+  FenceEpoch epoch_;
+  // The nodes that have had no read or write since the start of a discard. Each future is set when
+  // that discard has succeeded. The kernel then has no page of the node.
+  std::map<KernelNodeId, Future<bool>> empty_nodes_;
+  // The nodes whose discard after the last lost lock is incomplete.
+  std::set<KernelNodeId> discarding_nodes_;
+  WaitList discard_waiters_;
 };
 
 }  // namespace reelfs::fuse

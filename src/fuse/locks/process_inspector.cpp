@@ -11,8 +11,7 @@
 #include <filesystem>
 #include <fstream>
 #include <optional>
-
-#include "fuse/caller/process_status.h"
+#include <vector>
 
 namespace reelfs::fuse {
 namespace {
@@ -53,9 +52,7 @@ const ProcessFiles& ProcessInspector::read_files(pid_t process_id) {
   if (!is_new) return files;
   for (const auto& path : list_directory_paths(fmt::format("/proc/{}/fd", process_id))) {
     const std::optional<DescriptorTarget> target = read_descriptor_target(path);
-    if (!target) continue;
-    files.is_known = true;
-    if (target->device != device_) continue;
+    if (!target || target->device != device_) continue;
     files.inodes.insert(target->inode);
     int descriptor = 0;
     if (is_read_write_descriptor(path) && absl::SimpleAtoi(path.filename().string(), &descriptor))
@@ -77,13 +74,16 @@ std::optional<bool> ProcessInspector::has_lease(pid_t process_id, int descriptor
   return absl::StrContains(description, " LEASE ");
 }
 
-const std::vector<pid_t>& ProcessInspector::read_ancestry(pid_t thread_id) {
-  const auto [position, is_new] = ancestries_.try_emplace(thread_id);
-  if (is_new) {
-    for (pid_t id = read_process_id(thread_id); id != 0; id = read_parent_process_id(id))
-      position->second.push_back(id);
+std::set<pid_t> ProcessInspector::list_processes_with_file(InodeId inode) {
+  std::set<pid_t> process_ids;
+  for (const auto& path : list_directory_paths("/proc")) {
+    pid_t id = 0;
+    if (absl::SimpleAtoi(path.filename().string(), &id) && id != getpid() &&
+        read_files(id).inodes.contains(inode)) {
+      process_ids.insert(id);
+    }
   }
-  return position->second;
+  return process_ids;
 }
 
 }  // namespace reelfs::fuse

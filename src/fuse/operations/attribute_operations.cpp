@@ -145,7 +145,7 @@ Task<Result<Attributes>> change_attributes(Request& request, SetAttributesReques
   }
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(*handle));
   // The handle can be in a newer session than the request was when it was checked.
-  CO_RETURN_IF_ERROR(co_await request.get_state().lost_locks.check_caller(request.get_thread_id()));
+  CO_RETURN_IF_ERROR(co_await request.get_state().lost_locks.check_change(request));
   co_return co_await open->file->set_attributes(std::move(changes));
 }
 

@@ -74,7 +74,7 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
     status = co_await state.killed_callers.watch_operation(
         request, has_caller, wait_for_relocation(request, *relocation));
   }
-  if (status && is_change) status = co_await state.lost_locks.check_caller(request.get_thread_id());
+  if (status && is_change) status = co_await state.lost_locks.check_change(request);
   if (status) {
     status = co_await state.killed_callers.watch_operation(
         request, kill_action == KillAction::kCancel, operation(request, std::move(arguments)...));

@@ -7,6 +7,7 @@
 #include "fuse/kernel/conversions.h"
 #include "fuse/nodes/redundant_lookup.h"
 #include "fuse/operations/dispatch.h"
+#include "fuse/operations/lock_operations.h"
 #include "fuse/operations/write_operations.h"
 #include "fuse/page_cache/file_growth.h"
 #include "fuse/page_cache/short_read.h"
@@ -53,7 +54,6 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   }
   // Each mmap of such a handle drops the pages.
   if (bypasses_cache && access_mode != O_WRONLY) page_cache.mark_kernel_invalidation();
-  handle.opening_thread_id = request.get_thread_id();
   if (access_mode == O_RDWR) handle.mapping_process_id = read_process_id(request.get_thread_id());
   handle.current = std::make_shared<SessionFile>(request.get_session(), std::move(file));
   const HandleId id = request.get_state().files.add_handle(std::move(handle));
@@ -229,15 +229,8 @@ Task<Status> serve_read(Request& request, KernelNodeId node, fuse_file_info file
 Task<Status> serve_flush(Request& request, HandleId id, LockOwnerId owner) {
   if (id == HandleId()) co_return Status();
   const std::shared_ptr<SessionFile> open = request.get_state().files.get_handle(id).current;
-  const InodeId inode = open->file->get_inode();
-  co_await request.get_state().lost_locks.record_close(id, owner, request.get_thread_id());
   Status flush_status = co_await open->file->flush_for_descriptor_close();
-  Status release_status = co_await open->session->release_owner_locks(inode, owner);
-  // The process may have locked the file through a descriptor of a newer session.
-  if (const auto session = request.get_state().sessions.find_current_session();
-      session && session != open->session) {
-    CO_RETURN_IF_ERROR(co_await session->release_owner_locks(inode, owner));
-  }
+  Status release_status = co_await release_locks_for_close(request.get_state(), id, owner);
   if (MountState& state = request.get_state();
       may_have_dirty_pages(state, state.files.get_handle(id).node))
     co_await state.file_synchronizer.wait_for_collections();
@@ -248,6 +241,7 @@ Task<> close_handle(MountState& state, HandleId id) {
   const KernelNodeId node = state.files.get_handle(id).node;
   const NodePin pin(state.nodes, node);
   const std::unique_ptr<FileHandle> handle = unregister_handle(state, id);
+  state.lost_locks.record_release(handle->current->file->get_inode(), id);
   PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
   // The stores to its mappings precede this request, but can arrive through another handle.
   if (may_have_dirty_pages(state, node)) co_await state.background_requests.wait_for_writes(node);

@@ -1,4 +1,6 @@
 // The FUSE operations on POSIX, OFD and flock locks.
+#include "fuse/operations/lock_operations.h"
+
 #include <absl/cleanup/cleanup.h>
 
 #include "fuse/kernel/conversions.h"
@@ -9,8 +11,6 @@
 
 namespace reelfs::fuse {
 namespace {
-
-constexpr Duration kLostLockPollInterval = 50ms;
 
 // Passes the kernel's INTERRUPT for `request` on to a lock wait, while this object exists.
 class InterruptListener {
@@ -50,21 +50,11 @@ Task<Status> refresh_size_for_lock(MountState& state, KernelNodeId id, const Ses
 Task<Status> change_lock(Request& request, KernelNodeId node, const SessionFile& open,
                          FileLock lock, bool waits) {
   const auto on_grant = [&] { return refresh_size_for_lock(request.get_state(), node, open); };
-  const auto check_lost_locks = [&] {
-    return request.get_state().lost_locks.check_lock_request(open.file->get_inode(), lock);
-  };
   if (waits) {
     InterruptListener listener(request);
     const RequestGate::LockWait wait(request.get_state().request_gate, listener.get_interruption());
-    while (has_error(check_lost_locks(), ErrorCode::kLockConflict)) {
-      if (listener.get_interruption().is_requested()) co_return make_error(ErrorCode::kInterrupted);
-      CO_RETURN_IF_ERROR(open.session->check_not_ended());
-      co_await sleep_for(kLostLockPollInterval);
-    }
-    CO_RETURN_IF_ERROR(check_lost_locks());
     co_return co_await open.file->wait_for_lock(lock, &listener.get_interruption(), on_grant);
   }
-  CO_RETURN_IF_ERROR(check_lost_locks());
   CO_ASSIGN_OR_RETURN(const auto conflict, co_await open.file->set_lock(lock, on_grant));
   co_return conflict ? make_error(ErrorCode::kLockConflict) : Status();
 }
@@ -91,17 +81,19 @@ Task<Status> set_lock_and_synchronize(Request& request, KernelNodeId node, Handl
     co_await drop_boundary_pages(state, node, *state.files.get_handle(id).current->file, lock);
   }
   CO_RETURN_IF_ERROR(co_await synchronize_mapped_stores(state, node));
-  if (lock.type == LockType::kUnlock)
-    co_await state.lost_locks.release_locks(request.get_inode(node), lock);
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
+  if (lock.type != LockType::kUnlock)
+    CO_RETURN_IF_ERROR(co_await state.lost_locks.check_lock_request(request));
   const absl::Cleanup free_baselines = [&] {
     unlock.reset();
     page_cache.get_baselines().retain_pages(open->file->list_lock_boundaries());
   };
   CO_RETURN_IF_ERROR(co_await change_lock(request, node, *open, lock, waits));
   page_cache.get_baselines().add_pages(open->file->list_lock_boundaries());
-  // The new holder must read what the previous one wrote.
-  if (lock.type != LockType::kUnlock) {
+  if (lock.type == LockType::kUnlock) {
+    co_await state.lost_locks.record_unlock(request.get_inode(node), lock);
+  } else {
+    // The new holder must read what the previous one wrote.
     co_await refresh_pages(state, node, *open->file);
     co_await state.file_synchronizer.refresh_other_files(node);
   }
@@ -129,20 +121,35 @@ Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, Fi
     state.request_gate.repeat_request(std::move(*blocking_request));
     co_return Status();
   }
-  const std::shared_ptr<SessionFile> open = state.files.get_handle(id).current;
-  if (!status && open->session->has_ended()) {
-    // The session can have ended during the call.
-    if (lock.type == LockType::kUnlock)
-      co_await state.lost_locks.release_locks(request.get_inode(node), lock);
-    co_await open->file->record_expired_lock_request(lock);
-    state.lost_locks.invalidate_search();
-  }
-  if (lock.type == LockType::kUnlock)
-    CO_RETURN_IF_ERROR(report_failed_write_backs(state, request.get_thread_id()));
+  if (lock.type != LockType::kUnlock) co_return status;
+  // The descriptor of a lost lock fails every call.
+  if (!status) co_await state.lost_locks.record_unlock(request.get_inode(node), lock);
+  CO_RETURN_IF_ERROR(report_failed_write_backs(state, request.get_thread_id()));
   co_return status;
 }
 
 }  // namespace
+
+Task<Status> release_locks_for_close(MountState& state, HandleId id, LockOwnerId owner) {
+  const std::shared_ptr<SessionFile> open = state.files.get_handle(id).current;
+  const InodeId inode = open->file->get_inode();
+  Status status = co_await open->session->release_owner_locks(inode, owner);
+  // The process may have locked the file through a descriptor of a newer session.
+  if (const auto session = state.sessions.find_current_session();
+      session && session != open->session) {
+    if (Status newer_status = co_await session->release_owner_locks(inode, owner); !newer_status)
+      status = std::move(newer_status);
+  }
+  if (state.lost_locks.is_active()) co_await state.lost_locks.record_close(id, owner);
+  // A process that shares the open file postpones its release.
+  if (const FileHandle& handle = state.files.get_handle(id);
+      !handle.current->session->has_ended()) {
+    state.nodes.get_node(handle.node)
+        .page_cache.get_baselines()
+        .retain_pages(handle.current->file->list_lock_boundaries());
+  }
+  co_return status;
+}
 
 void add_lock_operations(fuse_lowlevel_ops& operations) {
   operations.getlk = [](fuse_req_t handle, fuse_ino_t /*node*/, fuse_file_info* file,

@@ -33,7 +33,7 @@ Task<Result<std::shared_ptr<SessionFile>>> obtain_written_file(Request& request,
                                                                HandleId id) {
   node.file_size.record_inode_lock_holder();
   CO_ASSIGN_OR_RETURN(auto open, co_await request.obtain_file(id));
-  CO_RETURN_IF_ERROR(co_await request.get_state().lost_locks.check_caller(request.get_thread_id()));
+  CO_RETURN_IF_ERROR(co_await request.get_state().lost_locks.check_change(request));
   open->file->set_writer(request.get_primary_credentials());
   co_return open;
 }
@@ -145,7 +145,13 @@ Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
     // The request does not have the flags of pwritev2.
     if (write.call.overrides_append_flag()) write.flags &= ~O_APPEND;
   }
-  CO_ASSIGN_OR_RETURN(const auto open, co_await obtain_written_file(request, node, write.handle));
+  auto file = co_await obtain_written_file(request, node, write.handle);
+  if (!file && write.is_cached) {
+    // The kernel has copied the refused data to its pages.
+    node.page_cache.set_pending_write({});
+    co_await invalidate_unlocked_pages(request.get_state(), id, write.get_span());
+  }
+  CO_ASSIGN_OR_RETURN(const auto open, std::move(file));
   const auto perform = write.is_cached ? perform_cached_write : perform_direct_write;
   CO_RETURN_IF_ERROR(co_await perform(request, id, *open->file, write));
   if (write.get_span().end > node.file_size.get_size())

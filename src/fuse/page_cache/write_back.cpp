@@ -48,12 +48,42 @@ Task<std::vector<KernelNodeId>> try_write_pages(MountState& state, std::vector<K
   co_return std::move(*remaining_nodes);
 }
 
-Task<Status> collect_written_pages(MountState& state, std::vector<KernelNodeId> nodes) {
-  // An older kernel writes back a copy of the page, and an invalidation does not wait for that.
+// An older kernel writes back a copy of the page, and an invalidation does not wait for that.
+bool writes_back_copies() {
   static const bool kWritesBackCopies = is_kernel_older_than("6.16");
-  if (kWritesBackCopies) co_return co_await collect_write_backs(state, std::move(nodes));
+  return kWritesBackCopies;
+}
+
+Task<Status> collect_written_pages(MountState& state, std::vector<KernelNodeId> nodes) {
+  if (writes_back_copies()) co_return co_await collect_write_backs(state, std::move(nodes));
   for (const KernelNodeId id : nodes) co_await state.background_requests.wait_for_writes(id);
   co_return Status();
+}
+
+// The kernel writes a page back through the handle that was mapped last, which need not be that of
+// the store.
+Task<Result<SessionFilePointer>> obtain_write_back_file(Request& request, KernelNodeId node,
+                                                        HandleId id) {
+  const MountState& state = request.get_state();
+  if (has_failed_by_expiry(state.files.get_handle(id))) {
+    for (const auto& [key, handle] : get_writable_handles(state, node)) {
+      if (is_readable_handle(*handle) && !handle->current->session->has_ended())
+        co_return handle->current;
+    }
+  }
+  co_return co_await request.obtain_file(id);
+}
+
+// A handle that has seen a loss is not opened again, so its reads would fail too.
+Task<> reopen_writable_handles(MountState& state, KernelNodeId node) {
+  std::vector<HandleId> ids;
+  for (const auto& [key, handle] : get_writable_handles(state, node)) ids.push_back(key.second);
+  for (const HandleId id : ids) {
+    const FileHandle* handle = state.files.find_handle(id);
+    // The handle's own calls return this error.
+    if (handle != nullptr && handle->current->session->has_ended())
+      static_cast<void>(co_await reopen_handle(state, id));
+  }
 }
 
 Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id, uint64_t offset,
@@ -67,12 +97,11 @@ Task<Status> buffer_write_back(Request& request, KernelNodeId node, HandleId id,
   // This gives the open file its current size.
   Result<Attributes> attributes;
   do {
-    CO_ASSIGN_OR_RETURN(open, co_await request.obtain_file(id));
+    CO_ASSIGN_OR_RETURN(open, co_await obtain_write_back_file(request, node, id));
     attributes = co_await open->session->get_attributes(open->file->get_inode());
   } while (has_error(attributes, ErrorCode::kSessionExpired));
   if (!attributes) co_return make_error(std::move(attributes.error()));
-  // The kernel writes a page back through any handle, so it may hold a former lock holder's stores.
-  CO_RETURN_IF_ERROR(co_await state.lost_locks.check_write_back(node));
+  CO_RETURN_IF_ERROR(state.lost_locks.check_write_back(request, node));
   for (ByteSpan span : spans) {
     while (!span.is_empty()) {
       // The page can have a store that follows that write.
@@ -115,6 +144,13 @@ bool has_failed_writable_handle(const MountState& state, KernelNodeId node) {
 Task<Status> drop_mapped_pages(MountState& state, KernelNodeId node) {
   if (!may_have_dirty_pages(state, node)) co_return Status();
   co_await state.file_notifier.invalidate_pages(node);
+  co_return co_await collect_invalidated_pages(state, node);
+}
+
+Task<Status> drop_all_mapped_pages(MountState& state, KernelNodeId node) {
+  if (!may_have_dirty_pages(state, node)) co_return Status();
+  co_await state.file_notifier.invalidate_pages(node);
+  if (writes_back_copies()) co_await state.file_notifier.wait_for_inode_lock(node);
   co_return co_await collect_invalidated_pages(state, node);
 }
 
@@ -183,6 +219,15 @@ Task<Status> commit_file(Request& request, KernelNodeId node, InodeId inode, boo
   co_return Status();
 }
 
+void record_failed_write_back(MountState& state, KernelNodeId node, ErrorCode code) {
+  if (!has_writable_handle(state, node)) return;
+  const SessionFile& open = *get_writable_handles(state, node).begin()->second->current;
+  open.session->get_lost_writes().record_discarded_store(open.file->get_inode(), code);
+  for (const auto& [key, handle] : get_writable_handles(state, node))
+    handle->write_back_error = code;
+  state.nodes.get_node(node).page_cache.forget_refresh();
+}
+
 Status report_failed_write_backs(MountState& state, pid_t thread_id) {
   Status status;
   for (const auto& [key, handle] : state.writable_handles) {
@@ -202,11 +247,8 @@ Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, 
   [[maybe_unused]] PageCacheState::Transfer transfer(page_cache, span);
   const Semaphore::Permit permit = co_await page_cache.acquire_write_back_permit();
   if (const Status status = co_await buffer_write_back(request, node, id, offset, data); !status) {
-    request.get_session()->get_lost_writes().record_loss(request.get_inode(node),
-                                                         status.error().code);
-    for (const auto& [key, handle] : get_writable_handles(state, node))
-      handle->write_back_error = status.error().code;
-    page_cache.forget_refresh();
+    co_await reopen_writable_handles(state, node);
+    record_failed_write_back(state, node, status.error().code);
     state.file_notifier.start_invalidation(node, span);
   }
   fuse_reply_write(request.take_handle(), data.size());

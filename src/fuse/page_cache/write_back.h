@@ -19,8 +19,11 @@ namespace reelfs::fuse {
 // Makes the kernel write back and drop the node's pages if any can be dirty, and waits until the
 // session has buffered those writes, or has recorded their loss.
 Task<Status> drop_mapped_pages(MountState& state, KernelNodeId node);
-// The same, but it keeps the pages if the daemon can open the node without breaking a lease. Direct
-// I/O into a page that is dropped meanwhile is lost.
+// The same, and it also waits for the write-backs that a truncation withholds. The caller of the
+// request must not hold the node's inode lock.
+Task<Status> drop_all_mapped_pages(MountState& state, KernelNodeId node);
+// Like drop_mapped_pages, but it keeps the pages if the daemon can open the node without breaking a
+// lease. Direct I/O into a page that is dropped meanwhile is lost.
 Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node);
 // The same for several files, whose inode locks the caller of the request must not hold.
 Task<Status> collect_stores_of_files(MountState& state, std::vector<KernelNodeId> nodes);
@@ -35,6 +38,8 @@ Task<Status> collect_write_backs(MountState& state, std::vector<KernelNodeId> no
 // `node`, are committed or recorded as lost.
 Task<Status> commit_file(Request& request, KernelNodeId node, InodeId inode, bool collects_stores);
 
+// Makes the node's writable handles fail, because a store to its pages may never be committed.
+void record_failed_write_back(MountState& state, KernelNodeId node, ErrorCode code);
 // Returns the error of a write-back of any file that the thread's process can have mapped, once.
 Status report_failed_write_backs(MountState& state, pid_t thread_id);
 

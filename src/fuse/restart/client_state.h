@@ -32,14 +32,15 @@ void LostWrites::transfer_state(auto& archive) {
 }
 
 void LostWrites::Observer::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive, (error_code_), losses_, inode_, is_writable_);
+  REELFS_TRANSFER_MEMBERS(archive, (error_code_, has_only_discarded_stores_), losses_, inode_,
+                          is_writable_);
 }
 
 void Session::transfer_state(auto& archive) {
   REELFS_TRANSFER_MEMBERS(
       archive,
       (keep_alive_interval_, renewal_time_, squashes_root_, squashing_expiry_, slots_, reports_),
-      client_, route_, id_, has_ended_, end_waiters_, lost_writes_, on_lock_release_,
+      client_, route_, id_, has_ended_, end_waiters_, lost_writes_, on_lock_release_, on_lock_loss_,
       cancelled_mutations_, cache_, open_inodes_, scope_);
   archive.transfer_value(*lost_writes_);
   archive.transfer_value(client_.get_capabilities());
@@ -63,7 +64,7 @@ void ChangeHistory::transfer_state(auto& archive) {
 
 void InodeLocks::HeldRange::transfer_state(auto& archive) {
   // transfer_ranges_of sets `file`.
-  REELFS_TRANSFER_MEMBERS(archive, (lock, is_abandoned, request_time, is_refused), file);
+  REELFS_TRANSFER_MEMBERS(archive, (lock, is_abandoned, request_time, is_pending), file);
 }
 
 void InodeLocks::transfer_state(auto& archive) {

@@ -23,6 +23,10 @@ Status check_restart_request(const MountState& state, uid_t user) {
   if (state.is_stopping) return make_error(ErrorCode::kInterrupted, "it is being stopped");
   if (state.restart_request_id)
     return make_error(ErrorCode::kAlreadyExists, "another restart is running");
+  if (state.lost_locks.is_active()) {
+    return make_error(ErrorCode::kSessionExpired,
+                      "a file has a lock of an expired session; close it first");
+  }
   return {};
 }
 

@@ -46,11 +46,10 @@ void OpenFileSynchronizer::transfer_state(auto& archive) {
 }
 
 void FileHandle::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(
-      archive,
-      (node, credentials, options, opening_thread_id, mapping_process_id, write_back_error,
-       opener_descriptor, failed_lease_probe_count, split_append),
-      current);
+  REELFS_TRANSFER_MEMBERS(archive,
+                          (node, credentials, options, mapping_process_id, write_back_error,
+                           opener_descriptor, failed_lease_probe_count, split_append),
+                          current);
   client::OpenFile::transfer_file(archive, *current->session, current->file);
 }
 
@@ -77,7 +76,7 @@ void MountState::transfer_state(auto& archive) {
        is_read_only_by_export),
       // These follow below, or are in the HandoverOffer.
       client, sessions, files, writable_handles, directories, kernel, device, restart_request_id,
-      // These are idle after a drain. A mount with lost locks refuses the restart.
+      // These are idle after a drain. A fenced mount refuses the restart.
       file_notifier, background_requests, permission_refresher, lost_locks, killed_callers,
       is_stopping, requests,
       // These belong to one process.

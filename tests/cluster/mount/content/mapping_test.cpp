@@ -270,10 +270,12 @@ TEST_F(MountExpiredHolderTest, StoreSucceedsWhileAnExpiredLockHolderHasTheFileOp
   ASSERT_TRUE(replace_session());
   ASSERT_EQ(lock_range(open_file("b/file"), F_SETLKW, F_WRLCK), 0);
   const FileDescriptor file = open_file("a/file");
-  EXPECT_EQ(lock_range(file, F_OFD_SETLK, F_WRLCK), EAGAIN);
+  EXPECT_EQ(lock_range(file, F_OFD_SETLK, F_WRLCK), EIO);
   ASSERT_EQ(lock_range(local_, F_OFD_SETLK, F_UNLCK), EIO);
   ASSERT_EQ(lock_range(file, F_OFD_SETLK, F_WRLCK), 0);
   const SharedMapping mapping(file, 3);
+  // The kernel writes back through the descriptor that was mapped last.
+  const SharedMapping expired_mapping(local_, 3);
   mapping.store_text(0, "new");
   EXPECT_EQ(mapping.synchronize_pages(), 0);
   EXPECT_EQ(read_file_text(remote_), "new");
