@@ -43,13 +43,15 @@ The kernel lets root, and any holder of `CAP_DAC_READ_SEARCH` or `CAP_DAC_OVERRI
 | Cache only directories that everyone may search | Rejected: a studio's directories have mode 2770. From 8d9bac39 symbolic links followed this rule, because `readlink` sends no request. The median task then took 582 ms instead of 405 (one round each, with other changes between them), so they are cached again, and a privileged caller can read their targets. |
 | `ESTALE` from the lookup | Rejected: a failed revalidation drops the dentry, and a second lookup follows in the same walk. |
 | Stop caching that ancestor, and give `ESTALE` to the open or change that follows | Built as `SquashedWalkGuard` (last in ed4e31df), and removed. The repeated walk is exact, but `chdir` and `O_PATH` send nothing to fail, so root then read and wrote files from there. It also ignored capabilities. |
-| Check the ancestors in each request | Chosen, although it was rejected at first: it also refuses a privileged caller whose working directory or bind mount is below them. A wrong refusal is the smaller harm. [Its review](../reviews/kernel-cache-default.md) exempted `sudo` and rootless containers. |
+| Check the ancestors in each request | In 2c1870f8, and [removed](../bugs/access/cache-passes-private-directory.md). It was chosen although it was rejected at first: it also refuses a privileged caller whose working directory or bind mount is below them. A wrong refusal is the smaller harm. [Its review](../reviews/kernel-cache-default.md) exempted `sudo` and rootless containers. |
+| Cache a private directory's names only if they have its permissions | Not enough alone: a caller reaches no file, but still enters and watches those directories by their paths. |
+| That, and no attribute timeout for the first private directory of a path | Chosen. The getattr of each search there carries the caller's credentials. |
+| That, but with uncached names in the first private directory instead | Not built: the reply to each lookup ends the child's attribute timeout, so it costs three requests instead of two, and a refusal can need `ENOMEM`. |
 
-An ordinary user pays for a walk up the node table, and below a private directory for one `capget`, which the check of a cached lookup shares. Only ancestors of a name that has had a timeout are checked.
-A refused lookup of a file with an `O_PATH` descriptor or a mount gives `ENOMEM`, because any other error would detach that dentry for everyone.
+A getattr does not say whether it is for a search. The kernel stack only chooses between two safe replies: `EACCES`, or success after the names in the directory have been invalidated.
+They stay uncached until the thread has exited, because it can be preempted for any time between the check and the use of a name.
 
-A call that sends no request stays unchecked, so `AccessAppliesRootSquashingAndReadOnlyExports` needs `names`. A caller that enters a cached directory and then drops its capability looks like a user who was started there.
-Both kinds of caller can read the mount's credentials anyway.
+A privileged caller that starts inside a tree sends no request for the cached part, so no design that caches a directory of mode 2770 can see it. It gets what needs no right in the directory, which is the `stat` and `chdir` that the review of the design accepted for root.
 
 ## The ACL of the root
 

@@ -88,16 +88,6 @@ bool is_in_32_bit_call(pid_t thread_id, const std::string& description) {
   return KernelStack(read_kernel_stack(thread_id)).is_32_bit_call();
 }
 
-// ThreadFileReader is no alternative: a descriptor shows the namespace at the time of its open.
-bool is_id_unmapped(pid_t thread_id, std::string_view map_name, uint64_t id) {
-  std::ifstream map = open_thread_file(thread_id, map_name);
-  for (uint64_t inner_id = 0, first_id = 0, id_count = 0;
-       map >> inner_id >> first_id >> id_count;) {
-    if (id >= first_id && id < first_id + id_count) return false;
-  }
-  return map.is_open() && !map.bad();
-}
-
 constexpr uint64_t make_signal_set(std::initializer_list<int> signal_numbers) {
   uint64_t signals = 0;
   for (const int number : signal_numbers) signals |= uint64_t{1} << (number - 1);
@@ -197,10 +187,6 @@ bool is_waiting_for_page(pid_t thread_id) {
 bool has_search_capability(pid_t thread_id) { return read_search_capability(thread_id) == true; }
 
 bool lacks_search_capability(pid_t thread_id) { return read_search_capability(thread_id) == false; }
-
-bool is_owner_unmapped(pid_t thread_id, uid_t user, gid_t group) {
-  return is_id_unmapped(thread_id, "uid_map", user) || is_id_unmapped(thread_id, "gid_map", group);
-}
 
 Task<std::string> read_system_call(pid_t thread_id) {
   thread_local ThreadFileReader system_call_files("syscall", does_execve_block_inspection());

@@ -28,9 +28,6 @@ namespace reelfs::fuse {
 [[nodiscard]] bool has_search_capability(pid_t thread_id);
 // True if the thread is known to have neither.
 [[nodiscard]] bool lacks_search_capability(pid_t thread_id);
-// True if the thread's user namespace is known not to map `user` or `group`. Its capabilities then
-// do not apply to an inode with that owner. The daemon must be in the initial user namespace.
-[[nodiscard]] bool is_owner_unmapped(pid_t thread_id, uid_t user, gid_t group);
 
 // Returns the text of /proc/<thread_id>/syscall once the thread is blocked. Returns an empty string
 // if the thread cannot be inspected.

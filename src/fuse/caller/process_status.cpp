@@ -1,10 +1,6 @@
 #include "fuse/caller/process_status.h"
 
 #include <absl/strings/match.h>
-#include <fcntl.h>
-#include <fmt/format.h>
-#include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -46,19 +42,6 @@ bool has_process_exited(pid_t process_id) {
   // A process whose first thread has exited looks like a zombie.
   return getpgid(process_id) < 0 || (absl::StrContains(status, "\nState:\tZ") &&
                                      parse_status_number(status, "\nThreads:") == 1);
-}
-
-std::optional<ino_t> read_invoker_directory(pid_t thread_id, dev_t device) {
-  pid_t id = read_parent_process_id(thread_id);
-  while (id != 0 && !lacks_search_capability(id)) id = read_parent_process_id(id);
-  struct statx directory = {};
-  if (id == 0 ||
-      statx(AT_FDCWD, fmt::format("/proc/{}/cwd", id).c_str(), AT_STATX_DONT_SYNC, STATX_INO,
-            &directory) != 0 ||
-      makedev(directory.stx_dev_major, directory.stx_dev_minor) != device) {
-    return std::nullopt;
-  }
-  return directory.stx_ino;
 }
 
 }  // namespace reelfs::fuse

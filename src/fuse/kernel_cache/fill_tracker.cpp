@@ -45,9 +45,10 @@ void FillTracker::end_fill(ClockReading now) {
     if (key) (is_kept ? timeouts_[*key] : revoked).push_back(added);
   };
   add_timeout(fill.entry_key, {fill.node, /*is_entry=*/true, bounds});
-  if (is_kept) add_timeout(fill.permission_key, {fill.node, /*is_entry=*/true, bounds});
   add_timeout(fill.attribute_key, {fill.node, /*is_entry=*/false, bounds});
   if (is_kept) {
+    add_timeout(fill.permission_key, {fill.node, /*is_entry=*/true, bounds});
+    add_timeout(fill.search_key, {fill.node, /*is_entry=*/true, bounds});
     for (const LeaseKey& key : fill.path_keys)
       add_timeout(key, {fill.node, /*is_entry=*/false, bounds});
     bounds_by_lease_[fill.lease_expiry].include_bounds(bounds);
@@ -64,7 +65,7 @@ void FillTracker::revoke_keys(std::span<const LeaseKey> keys, ClockReading now) 
     // The kernel can apply that reply after any invalidation that is sent now.
     if (running_ && !running_->invalidation_id &&
         (running_->fill.entry_key == key || running_->fill.attribute_key == key ||
-         running_->fill.permission_key == key ||
+         running_->fill.permission_key == key || running_->fill.search_key == key ||
          std::ranges::count(running_->fill.path_keys, key) > 0) &&
         !is_bug_planted("kernel_cache.recall_ignores_running_fill")) {
       running_->invalidation_id = allocate_id();

@@ -38,6 +38,8 @@ struct Fill {
   std::optional<LeaseKey> permission_key;
   // Further keys that end the attribute timeout.
   std::vector<LeaseKey> path_keys;
+  // Also ends the entry timeout. The names in one directory share it.
+  std::optional<LeaseKey> search_key;
 };
 
 using InvalidationId = StrongId<struct InvalidationIdTag, uint64_t>;

@@ -10,7 +10,8 @@
 #include "fuse/caller/kernel_stack.h"
 #include "fuse/kernel/conversions.h"
 #include "fuse/mount_state.h"
-#include "fuse/permissions/ancestor_check.h"
+#include "fuse/permissions/private_directory.h"
+#include "fuse/permissions/search_check.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -24,6 +25,9 @@ constexpr Duration kUsageRetention = 2s;
 constexpr Duration kDeadlinePollInterval = 5ms;
 // Is among the Fill::path_keys of every directory. No server recalls it.
 const LeaseKey kAllAttributesKey{InodeId(), LeaseScope::kContent};
+
+// No server recalls this key, because only gateways hold its scope.
+LeaseKey make_search_key(InodeId directory) { return {directory, LeaseScope::kSubtree}; }
 
 ClockReading read_clocks() {
   // This clock advances with the kernel's ticks.
@@ -144,15 +148,52 @@ std::optional<KernelCache::LeasedValue> KernelCache::find_cacheable_entry(
       !has_cacheable_permissions(node, *lookup->attributes)) {
     return std::nullopt;
   }
-  const bool has_private_parent =
-      !is_granted_to_everyone(lookup->directory_permissions, kAccessExecute);
   std::optional<LeaseKey> key = values->find_entry_key(entry, node.inode);
   if (!key) return std::nullopt;
-  return LeasedValue{.node = *id,
-                     .key = std::move(*key),
-                     .attributes = *lookup->attributes,
-                     .permission_key = make_inode_lease_key(*lookup->attributes, scope),
-                     .has_private_parent = has_private_parent};
+  LeasedValue value{.node = *id,
+                    .key = std::move(*key),
+                    .attributes = *lookup->attributes,
+                    .permission_key = make_inode_lease_key(*lookup->attributes, scope)};
+  if (!is_private_directory(lookup->directory_permissions)) return value;
+  value.search_key = make_search_key(entry.directory);
+  value.is_distinct_child =
+      !node.directory ||
+      !continues_private_parent(get_permissions(value.attributes), lookup->directory_permissions);
+  if (has_denied_thread(state_.nodes.get_directory(name.parent)) ||
+      (value.is_distinct_child && !may_cache_distinct_child(name.parent))) {
+    return std::nullopt;
+  }
+  return value;
+}
+
+// An attribute timeout of the private directory `id` saves more requests, if it can get one.
+bool KernelCache::may_cache_distinct_child(KernelNodeId id) const {
+  const KernelNode& node = state_.nodes.get_node(id);
+  if (node.directory->attribute_timeout_end >= read_kernel_time()) return false;
+  if (mode_ != KernelCacheMode::kFull || id == kRootNode ||
+      node.directory->has_cached_distinct_child)
+    return true;
+  const KernelNode* parent = state_.nodes.find_node(node.directory->location.parent);
+  if (parent == nullptr) return false;
+  const std::optional<Permissions>& permissions = node.permissions.get_last_permissions();
+  const std::optional<Permissions>& parent_permissions = parent->permissions.get_last_permissions();
+  return permissions && parent_permissions &&
+         !continues_private_parent(*permissions, *parent_permissions);
+}
+
+// The key of the name of `id` is among its path keys, and covers the permissions of its parent.
+bool KernelCache::may_skip_search_checks(KernelNodeId id, const Permissions& permissions,
+                                         const LeasedValues& values) const {
+  if (id == kRootNode) return !is_private_directory(permissions);
+  KernelDirectory& directory = state_.nodes.get_directory(id);
+  const std::optional<CachedLookup> lookup =
+      values.find_lookup(get_known_link(directory).entry, LeaseScope::kContent);
+  if (!lookup) return false;
+  // The reply to each lookup of an uncached name would end the timeout.
+  if (is_private_directory(lookup->directory_permissions) && !has_cacheable_name(id)) return false;
+  return !is_private_directory(permissions) ||
+         (continues_private_parent(permissions, lookup->directory_permissions) &&
+          !directory.has_cached_distinct_child && !has_denied_thread(directory));
 }
 
 // A move of the directory recalls this key too, so it also covers the target of `..`.
@@ -169,6 +210,8 @@ std::optional<KernelCache::LeasedValue> KernelCache::find_cacheable_attributes(
     return std::nullopt;
   }
   if (node.directory->required_getattr_count > 0 || read_kernel_time() < attribute_suspension_end_)
+    return std::nullopt;
+  if (!may_skip_search_checks(id, get_permissions(cached->attributes), *values))
     return std::nullopt;
   std::optional<std::vector<LeaseKey>> path_keys = find_path_keys(id, *values);
   if (!path_keys || !state_.supervisor.permits_attribute_timeouts()) return std::nullopt;
@@ -388,17 +431,16 @@ double KernelCache::begin_fill(KernelNodeId id, const std::optional<LeasedValue>
       tracker_.begin_fill({id, entry ? std::optional(entry->key) : std::nullopt,
                            attributes ? std::optional(attributes->key) : std::nullopt,
                            lease.get_expiry(), entry ? entry->permission_key : std::nullopt,
-                           attributes ? attributes->path_keys : std::vector<LeaseKey>()},
+                           attributes ? attributes->path_keys : std::vector<LeaseKey>(),
+                           entry ? entry->search_key : std::nullopt},
                           now);
   send_invalidations();
   if (timeout == Duration()) {
     attributes.reset();
     return 0;
   }
-  if (entry && !node.has_had_private_entry_timeout) {
-    node.has_had_private_entry_timeout =
-        entry->has_private_parent || has_private_ancestor(state_.nodes, id);
-  }
+  if (entry && entry->is_distinct_child)
+    state_.nodes.get_directory(node.get_last_name().parent).has_cached_distinct_child = true;
   fill_thread_->expect_return();
   state_.fills.begin_fill(id, entry ? &node.get_last_name() : nullptr, attributes.has_value());
   running_fill_ = {id, may_move_directory ? std::optional(node.directory->location) : std::nullopt,
@@ -461,6 +503,12 @@ void KernelCache::invalidate_directory(KernelNodeId id) {
   const InodeId inode = state_.nodes.get_node(id).inode;
   start_invalidations(
       std::array{LeaseKey{inode, LeaseScope::kPath}, LeaseKey{inode, LeaseScope::kContent}});
+}
+
+Task<> KernelCache::invalidate_searches(KernelNodeId id) {
+  const InodeId inode = state_.nodes.get_node(id).inode;
+  start_invalidations(std::array{make_search_key(inode), LeaseKey{inode, LeaseScope::kContent}});
+  co_await wait_for_invalidations();
 }
 
 Task<> KernelCache::prepare_directory_reply(InodeId inode, const KernelName& name) {

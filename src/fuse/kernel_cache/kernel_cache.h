@@ -69,6 +69,9 @@ class KernelCache final : public client::DependentCache {
   void start_invalidations(std::span<const LeaseKey> keys) override;
   Task<> wait_for_invalidations() override;
 
+  // Ends the timeouts of the attributes of the private directory `id`, and of the names in it.
+  Task<> invalidate_searches(KernelNodeId id);
+
   // Must precede a reply that gives the directory `inode` the name `name`. The kernel moves its
   // dentry first, and resets the entry timeout only afterwards.
   Task<> prepare_directory_reply(InodeId inode, const KernelName& name);
@@ -83,8 +86,10 @@ class KernelCache final : public client::DependentCache {
     // Of an entry; see Fill::permission_key.
     std::optional<LeaseKey> permission_key;
     std::vector<LeaseKey> path_keys;
-    // Of an entry, by the leased permissions. The mount may not have observed them yet.
-    bool has_private_parent = false;
+    // Of an entry in a private directory; see Fill::search_key.
+    std::optional<LeaseKey> search_key;
+    // True for an entry in a private directory that does not continue that.
+    bool is_distinct_child = false;
   };
 
   struct NodeUsage {
@@ -111,6 +116,10 @@ class KernelCache final : public client::DependentCache {
   // Returns the keys of the names of `id` and its ancestors, or nothing if one of them has none.
   [[nodiscard]] std::optional<std::vector<LeaseKey>> find_path_keys(
       KernelNodeId id, const LeasedValues& values) const;
+  // These two apply the rules of private_directory.h.
+  [[nodiscard]] bool may_cache_distinct_child(KernelNodeId id) const;
+  [[nodiscard]] bool may_skip_search_checks(KernelNodeId id, const Permissions& permissions,
+                                            const LeasedValues& values) const;
   [[nodiscard]] bool is_cacheable_directory(KernelNodeId id) const;
   [[nodiscard]] bool has_cacheable_name(KernelNodeId id) const;
 

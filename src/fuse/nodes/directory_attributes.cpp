@@ -4,7 +4,7 @@
 
 #include "fuse/caller/kernel_stack.h"
 #include "fuse/caller/system_call.h"
-#include "fuse/permissions/squashed_access.h"
+#include "fuse/permissions/search_check.h"
 #include "runtime/future.h"
 
 namespace reelfs::fuse {
@@ -117,6 +117,7 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
   }
   if (const auto permissions = lookups.take_rename_permissions(thread_id, call, inode)) {
     set_permissions(known_attributes, *permissions);
+    CO_RETURN_IF_ERROR(co_await check_search(request, node, call, known_attributes));
     co_return known_attributes;
   }
   bool needs_only_permissions = false;
@@ -132,7 +133,7 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
   Result<Attributes> attributes = co_await std::move(read);
   if (attributes) {
     known_attributes = *attributes;
-    CO_RETURN_IF_ERROR(co_await check_squashed_search(request, call, *attributes));
+    CO_RETURN_IF_ERROR(co_await check_search(request, node, call, *attributes));
   }
   if (!has_error(attributes, ErrorCode::kStaleInode) || is_snapshot_inode(inode))
     co_return attributes;

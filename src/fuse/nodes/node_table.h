@@ -107,6 +107,11 @@ struct KernelDirectory {
   std::unique_ptr<Attributes> filled_attributes;
   // Every permission check after this time sends a getattr. It is the maximum during a fill.
   KernelTime attribute_timeout_end = KernelTime::min();
+  // A name that does not continue this private directory has had a timeout; see
+  // private_directory.h.
+  bool has_cached_distinct_child = false;
+  // See has_denied_thread.
+  std::vector<pid_t> denied_threads;
   // See require_getattr.
   uint32_t required_getattr_count = 0;
   // The current series of getattrs for permission checks; see directory_attributes.h.
@@ -149,8 +154,6 @@ struct KernelNode {
   // Its snapshot was deleted, and `inode` now belongs to another.
   bool has_reused_tag = false;
   bool has_had_entry_timeout = false;
-  // It had one below a directory that not everyone may search; see ancestor_check.h.
-  bool has_had_private_entry_timeout = false;
   // Unused for a directory.
   KernelName last_file_name;
   // It has had several links, or a lookup has found it outside the parent of last_file_name.

@@ -7,7 +7,6 @@
 
 #include "fuse/kernel/kernel_request.h"
 #include "fuse/kernel/request.h"
-#include "fuse/permissions/ancestor_check.h"
 #include "fuse/relocation/moved_directory.h"
 
 namespace reelfs::fuse {
@@ -35,7 +34,6 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
   const KillAction kill_action = choose_kill_action(state.kernel.get_request());
   const bool has_caller = kill_action != KillAction::kNone;
   const bool is_change = is_change_request(state.kernel.get_request());
-  const auto checked_nodes = list_checked_nodes(state.nodes, state.kernel.get_request());
   Status status;
   // These use only the session of their handle.
   if (opcode != FUSE_FLUSH && opcode != FUSE_RELEASE) {
@@ -55,11 +53,6 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
     if (status && opcode == FUSE_GETATTR && (header.uid == 0 || header.gid == 0)) {
       status = co_await state.killed_callers.watch_operation(
           request, has_caller, request.get_session()->refresh_root_squashing());
-    }
-    for (const KernelNodeId id : checked_nodes) {
-      if (!status || !needs_ancestor_check(request, id)) continue;
-      status = co_await state.killed_callers.watch_operation(request, has_caller,
-                                                             check_ancestors(request, id));
     }
     if (status && request.requires_groups(opcode)) {
       status =

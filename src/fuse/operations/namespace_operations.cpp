@@ -12,6 +12,7 @@
 #include "fuse/operations/publication.h"
 #include "fuse/page_cache/file_growth.h"
 #include "fuse/page_cache/size_refresh.h"
+#include "fuse/permissions/search_check.h"
 #include "fuse/relocation/moved_directory.h"
 #include "protocol/conditional_operations.h"
 #include "protocol/permissions.h"
@@ -62,35 +63,6 @@ Task<> detect_hidden_reference(Request& request) {
   request.expect_hidden_reference(call.may_lead_to_mount() && !is_intermediate);
 }
 
-bool may_be_file_mount_point(NodeTable& nodes, InodeId inode) {
-  const std::optional<KernelNodeId> id = nodes.find_file(inode);
-  return id && nodes.get_node(*id).may_have_hidden_reference;
-}
-
-// True if the kernel has answered lookups of the directory at `name` from its cache.
-bool is_filled_directory(NodeTable& nodes, const KernelName& name, InodeId inode) {
-  const std::optional<KernelNodeId> id = nodes.find_directory(name);
-  return id && id == nodes.find_directory(inode) &&
-         nodes.get_node(*id).has_had_private_entry_timeout;
-}
-
-// Answers a lookup that has found `attributes`, and that check_ancestors has refused with `code`.
-// If it does not, the lookup proceeds: its only alternative would be ENOMEM, the cache reveals as
-// much, and check_ancestors refuses the caller's next request too.
-Task<Status> refuse_private_lookup(Request& request, const KernelName& name,
-                                   const Result<Attributes>& attributes, ErrorCode code) {
-  NodeTable& nodes = request.get_state().nodes;
-  if (attributes && may_be_file_mount_point(nodes, attributes->inode)) {
-    request.abort_lookup();
-  } else if (attributes && code == ErrorCode::kAccessDenied &&
-             is_filled_directory(nodes, name, attributes->inode)) {
-    co_await try_defer_lookup_error(request, name, code);
-  } else {
-    co_return co_await refuse_lookup(request, name, code);
-  }
-  co_return Status();
-}
-
 // A directory's times may be old, because the kernel sends a getattr before it returns them. Its
 // permissions may not, because a concurrent check of another thread can use them.
 Task<Status> serve_lookup(Request& request, KernelName name) {
@@ -100,11 +72,11 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
   const std::optional<KernelNodeId> known_directory = state.nodes.find_directory(name);
   CO_RETURN_IF_ERROR(co_await finish_directory_lookup(request, name.parent, name.name));
   Result<Attributes> attributes = co_await resolve_lookup(request, name);
-  if (needs_ancestor_check(request, name.parent)) {
-    if (const Status status = co_await check_ancestors(request, name.parent); !status) {
-      CO_RETURN_IF_ERROR(
-          co_await refuse_private_lookup(request, name, attributes, status.error().code));
-      if (request.is_answered()) co_return Status();
+  if (has_error(attributes, ErrorCode::kAccessDenied)) {
+    if (auto directory = co_await find_continuing_directory(request, name)) {
+      if (co_await try_defer_lookup_error(request, name, ErrorCode::kAccessDenied))
+        co_return Status();
+      attributes = std::move(*directory);
     }
   }
   if (attributes || state.nodes.find_recent_directory(name))

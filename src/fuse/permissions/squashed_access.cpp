@@ -61,14 +61,4 @@ Task<Status> check_squashed_access(Request& request, KernelNodeId id) {
   co_return is_refused ? status : Status();
 }
 
-Task<Status> check_squashed_search(Request& request, const SystemCall& call, Attributes directory) {
-  const pid_t thread_id = request.get_thread_id();
-  if (!is_caller_squashed(request) ||
-      is_granted_to_everyone(get_permissions(directory), kAccessExecute) || !call.is_known() ||
-      is_own_thread(thread_id) || !KernelStack(read_kernel_stack(thread_id)).is_search_check()) {
-    co_return Status();
-  }
-  co_return co_await check_squashed_rights(request, directory, kAccessExecute);
-}
-
 }  // namespace reelfs::fuse

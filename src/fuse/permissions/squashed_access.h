@@ -10,8 +10,4 @@ namespace reelfs::fuse {
 // Must precede the reply to a getattr of the node `id`.
 Task<Status> check_squashed_access(Request& request, KernelNodeId id);
 
-// Refuses the getattr with which `call` searches or enters `directory`. Unlike a refusal of the
-// lookup that would follow, that drops no dentry.
-Task<Status> check_squashed_search(Request& request, const SystemCall& call, Attributes directory);
-
 }  // namespace reelfs::fuse

@@ -52,7 +52,8 @@ void KernelDirectory::transfer_state(auto& archive) {
       (location, former_locations, previous_location, version, pending_rename_count, last_rename,
        last_relocation, recent_threads, parent_inode, final_parent, attributes, filled_attributes,
        permission_check_count, permission_check_time, getattr_count, may_have_unapplied_lookup,
-       may_be_mount_point, handle_count, listing_capability, attribute_timeout_end),
+       may_be_mount_point, handle_count, listing_capability, attribute_timeout_end,
+       has_cached_distinct_child, denied_threads),
       required_getattr_count);
 }
 
@@ -61,9 +62,9 @@ void KernelNode::transfer_state(auto& archive) {
   REELFS_TRANSFER_MEMBERS(
       archive,
       (inode, lookup_count, creating_thread, may_have_hidden_reference, has_reused_tag,
-       has_had_entry_timeout, has_had_private_entry_timeout, last_file_name, may_have_other_parent,
-       may_have_other_dentry, directory, placeholder_target, last_attributes, link_observation,
-       page_cache, file_size, permissions),
+       has_had_entry_timeout, last_file_name, may_have_other_parent, may_have_other_dentry,
+       directory, placeholder_target, last_attributes, link_observation, page_cache, file_size,
+       permissions),
       link_removal_count, held_inode, blocked_lock_wait);
 }
 

@@ -129,17 +129,20 @@ class CachedMountTest(unittest.TestCase):
         function()
         return read_count() - first_count
 
-    def is_cached(self, path, user=0, group=0):
-        """True if a stat of the local `path` sends no lookup, and with `full` no getattr."""
+    def is_cached(self, path, user=0, group=0, check_count=0):
+        """True if a stat of the local `path` sends no lookup.
+
+        With `full`, its only requests are the `check_count` getattrs and getxattrs of private directories.
+        """
         def stat_path():
             with act_as(user, group) if user else contextlib.nullcontext():
                 os.stat(self.local / path)
         component_count = len((self.local / path).relative_to(self.control).parts)
         acl_count = 0 if user == 0 else component_count - 1
-        return self.count_replies(stat_path) <= (0 if MODE == "full" else component_count + acl_count)
+        return self.count_replies(stat_path) <= (check_count if MODE == "full" else component_count + acl_count)
 
-    def wait_until_cached(self, *arguments):
-        wait_until(lambda: self.is_cached(*arguments))
+    def wait_until_cached(self, *arguments, **options):
+        wait_until(lambda: self.is_cached(*arguments, **options))
 
     def delay_reply(self, kind, path, function):
         """Calls `function` until a reply of `kind` about `path` is being delayed."""

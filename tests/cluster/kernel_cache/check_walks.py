@@ -260,8 +260,9 @@ class Checker:
                 isinstance(result, list) and result[0] == actual[0] for result in expected_results):
             self.counts["stats of a removed directory"] += 1
             return
-        if user == model.NOBODY and errno.EACCES in expected_results and self.is_harmless(trees, call, path, actual):
-            self.counts["squashed walks through a private directory"] += 1
+        # The servers have refused a lookup after the check of its directory; see docs/linux-limits.md.
+        if user == model.NOBODY and actual == errno.ENOMEM and last_version > version and errno.EACCES in expected_results:
+            self.counts["refused lookups of a directory in use"] += 1
             return
         if last_version > version:
             description = shared.load_version(version + 1)[1]
@@ -273,19 +274,6 @@ class Checker:
             f"{call} of {path} from {'/' if start is None else model.get_path(tree, start)} in {shared.path} by {user} gave "
             f"{model.format_result(actual)}, expected {set(map(model.format_result, expected_results))}; {description}; "
             + str({model.get_path(tree, node_id): node.target or oct(node.mode) for node_id, node in tree.items()}))
-
-    @staticmethod
-    def is_harmless(trees, call, path, result):
-        """True if a squashed root has seen only a directory's attributes, or a permitted path; see docs/linux-limits.md."""
-        if isinstance(result, int):
-            may_have_left = ".." in path.split("/") or len(trees) > 1 or model.is_error_public(trees[0], call, path, result)
-            return result in (errno.EISDIR, errno.ENOMEM) or may_have_left and result in (errno.ENOENT, errno.ENOTDIR, errno.ELOOP)
-        if call in ("stat", "lstat") and any(
-                node.inode == result[0] and node.kind == "directory" for tree in trees for node in tree.values()):
-            return True
-        results = [model.get_expected_result(tree.get, "lstat", model.ROOT_ID, model.get_path(tree, node_id), model.NOBODY)
-                   for tree in trees for node_id, node in tree.items() if node.inode == result[0]]
-        return set(map(str, results)) != {str(errno.EACCES)}
 
     def open_anchor(self, anchors, tree, path):
         if len(anchors) >= 3:

@@ -187,22 +187,6 @@ def get_expected_result(get_node, call, start, path, user):
     return [node.inode or None, sorted(node.children)]
 
 
-def is_error_public(tree, call, path, error):
-    """True if a walk without search checks gives `error` in a loop of links, or in a directory that NOBODY may search."""
-    node_ids = []
-
-    def get_searchable_node(node_id):
-        node_ids.append(node_id)
-        return dataclasses.replace(tree[node_id], owner=NOBODY, mode=0o700)
-    expected = get_expected_result(get_searchable_node, call, ROOT_ID, path, NOBODY)
-    if expected != error:
-        # The walk has left the tree if no result is expected.
-        return expected is None
-    directory = node_ids[-1] if tree[node_ids[-1]].kind == "directory" else tree[node_ids[-1]].parent
-    return error == errno.ELOOP or get_expected_result(
-        tree.get, "stat", ROOT_ID, get_path(tree, directory) + "/.", NOBODY) != errno.EACCES
-
-
 def matches_result(expected, actual):
     if isinstance(expected, list) and isinstance(actual, list):
         return all(value in (None, actual_value) for value, actual_value in zip(expected, actual))

@@ -30,12 +30,11 @@ TEST_P(KernelCacheFaultTest, NoAnswerIsStale) {
   EXPECT_TRUE(run_script(format_scenario_command(get_path(""), mode, module)));
 }
 
-INSTANTIATE_TEST_SUITE_P(, KernelCacheFaultTest,
-                         testing::Combine(testing::Values("full", "names"),
-                                          testing::Values("test_names", "test_permissions")),
-                         [](const auto& test) {
-                           return std::get<0>(test.param) + "_" + std::get<1>(test.param);
-                         });
+INSTANTIATE_TEST_SUITE_P(
+    , KernelCacheFaultTest,
+    testing::Combine(testing::Values("full", "names"),
+                     testing::Values("test_names", "test_permissions", "test_privileged_callers")),
+    [](const auto& test) { return std::get<0>(test.param) + "_" + std::get<1>(test.param); });
 
 using KernelCacheRefillTest = ClusterFixture;
 
@@ -50,14 +49,19 @@ TEST_F(InspectableGuestMountTest, KernelCacheHasNoStaleName) {
 }
 
 TEST_F(InspectableGuestMountTest, KernelCacheHasNoStalePermission) {
-  EXPECT_TRUE(run_in_guest(
-      format_scenario_command(get_path(""), "full", "test_permissions.PermissionTest")));
+  EXPECT_TRUE(run_in_guest(format_scenario_command(get_path(""), "full", "test_permissions")));
 }
 
 TEST_F(InspectableGuestMountTest, KernelCacheAdmitsNoPrivilegedCaller) {
   ASSERT_TRUE(run_script(kIssueSquashedCredentials));
   EXPECT_TRUE(run_in_guest(
-      format_scenario_command(get_path(""), "full", "test_permissions.SquashedRootTest")));
+      format_scenario_command(get_path(""), "full", "test_privileged_callers.PrivateWalkTest")));
+}
+
+TEST_F(InspectableGuestMountTest, KernelCacheGivesNoRightInAnInheritedDirectory) {
+  ASSERT_TRUE(run_script(kIssueSquashedCredentials));
+  EXPECT_TRUE(run_in_guest(format_scenario_command(
+      get_path(""), "full", "test_privileged_callers.InheritedDirectoryTest")));
 }
 
 }  // namespace

@@ -218,10 +218,12 @@ TEST_F(InspectableGuestMountTest, CallerWithACapabilityGetsNoFileBelowACachedPri
     install -m 666 /dev/null a/private/shot/frame
     mount -t tmpfs tmpfs a/private/shot/scratch
     while test -d a/private/shot; do sleep 0.02; done &
-    for command in 'stat frame' 'cat frame' ls 'touch new' 'mkdir new' 'rm frame' 'mv frame new'; do
-      until setpriv --reuid 4001 --{inh,ambient}-caps=+dac_read_search sh -c \
-          "cd a/private/shot && { $command && exit 1; exit 0; }; exit 2"; do
-        (($? == 2 && SECONDS < 200))
+    for command in 'stat .' 'stat frame' 'cat frame' 'ls .' 'touch new' 'mkdir new' 'rm frame' \
+        'mv frame new'; do
+      for _ in {1..5}; do
+        setpriv --reuid 4001 --{inh,ambient}-caps=+dac_read_search \
+          ${command// / a/private/shot/} 2>error && exit 1
+        grep 'Permission denied' error
       done
     done
     kill $!

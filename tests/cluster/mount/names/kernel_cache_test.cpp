@@ -58,6 +58,7 @@ constexpr auto kKernelCacheScript = R"sh(
   { sleep 0.3; kill -CONT $daemon; } &
   test ! -e a/show/stopped/shot
 
+  chmod 755 b/show/private
   wait_until_cached a/show/private/shot
   umount a
   wait $daemon
