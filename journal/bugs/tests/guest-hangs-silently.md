@@ -1,8 +1,27 @@
 # A test in the Linux guest times out without any output
 
-In two of four full runs of the tests, one guest test each reached its limit of 300 s and had printed nothing, not even the first line of its program:
-`MappedStoreRevertsNoConcurrentChange` and `DiskThatAnotherProgramFillsCausesNoError`. The guest's own timeout was also 300 s, so the test ended the runner before it printed the kernel's log.
+**Found** in two of four full runs of the tests: `MappedStoreRevertsNoConcurrentChange` and `DiskThatAnotherProgramFillsCausesNoError` reached their limit of 300 s and had printed nothing.
+CI refused a submission when `LateWriteBacksTruncationsAndExpiriesCauseNoWrongContent` did, and kept no output of the guest.
 
-**The cause is not known.** QEMU's emulation of several CPUs has had races that hang a boot, but about 290 boots at a load average of 40 to 150 all succeeded.
+**Cause.** Linux patches its running code, for example to switch a static key, by writing a breakpoint and then replacing it. With a thread for each CPU, QEMU 7.2 can keep a translation of that breakpoint.
+The kernel finds none in memory and returns to the instruction, for ever. That needs no reelfs code, and can happen during the boot, a `modprobe` or a mount.
 
-The runner now gives up after 290 s, so a hang shows the kernel's log. If the command has not started after 100 s, it prints that log and boots once more. A command that has started is never repeated.
+A loop that switches `kernel.sched_schedstats` beside two processes that wake each other shows it:
+
+| QEMU, at a load average of about 70 on 32 cores | Result | One boot |
+|---|---|---|
+| A thread for each of two CPUs | Three of three guests hung within 200 rounds. Both CPUs of the two whose log was kept stayed at one instruction of `__schedule`, and one sample was in `asm_exc_int3`. | 89 s |
+| One thread for both CPUs | 611 rounds in 45 s | 40 s |
+| One CPU | 437 rounds in 45 s | 36 s |
+
+That these three tests met this hang is an inference, because their logs are lost. They use QEMU only on a CPU with AMX. The refused run spent 8 s outside its script, which fits
+the boot of QEMU in its setup, and not the 2 s of User-Mode Linux.
+
+**Fix.** `-accel tcg,thread=single`. Before a timeout, the guest prints each thread's stack, the FUSE queues and the logs of reelfs. A test's setup no longer boots a guest.
+
+At a load average of 110, `KernelCacheHasNoStaleName` then reached its timeout without any hang. Thirty starts of `stat` in the guest took 8.0 s, 5.7 s with a cached `/usr`, and 2.6 s with `norandmaps` too (one run each, at a load of 55).
+One CPU instead of two, and a trusted TSC, gained nothing.
+
+**Test.** `LinuxGuestTest.KernelSurvivesPatchesOfItsRunningCode` and `LinuxGuestTest.TimeoutPrintsTheStackOfABlockedThread`.
+
+**Failed attempts.** 290 plain boots under load all succeeded. The runner then repeated a boot that took 100 s, which could not help a later hang. `sysrq-t` crashes User-Mode Linux 6.1, so the stacks come from `/proc`.

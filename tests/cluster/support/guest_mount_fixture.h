@@ -45,8 +45,9 @@ class InspectableGuestMountTest : public GuestMountTest {
  protected:
   static void SetUpTestSuite() {
     ASSERT_TRUE(has_outcome(
-        run_shell("/",
-                  R"("$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --backend qemu true)"),
+        run_shell(
+            "/",
+            R"("$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --backend qemu --prepare)"),
         0, ""));
   }
 

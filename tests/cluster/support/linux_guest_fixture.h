@@ -10,7 +10,8 @@ class LinuxGuestFixture : public ClusterFixture {
   // The first guest downloads its kernel, which is not possible in a test's private network.
   static void SetUpTestSuite() {
     ASSERT_TRUE(has_outcome(
-        run_shell("/", R"("$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest true)"), 0, ""));
+        run_shell("/", R"("$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --prepare)"), 0,
+        ""));
   }
 };
 
