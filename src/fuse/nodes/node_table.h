@@ -119,7 +119,7 @@ struct KernelDirectory {
   TimePoint permission_check_time;
   // The getattrs since a lookup in the directory or a getattr of it was answered successfully.
   uint64_t getattr_count = 0;
-  // A walk that enters a mount point sends no request for it.
+  // A walk that enters a mount point sends no request for it. See also cached_references.h.
   bool may_be_mount_point = false;
   // A thread may yet apply the reply to a lookup of a former name. That moves the dentry together
   // with its entry timeout. Such a thread holds a shared lock of the parent.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fuse/mount_state.h"
+#include "fuse/relocation/cached_references.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -21,10 +22,27 @@ constexpr int kMaximumCheckIntervalFactor = 150;
 void MoveWatcher::watch_directory(KernelNodeId id, WatchKind kind) {
   Generations& generations = get_generations(kind);
   if (generations.current.contains(id)) return;
-  if (generations.current.size() >= kWatchesPerGeneration)
+  if (generations.current.size() >= kWatchesPerGeneration) {
     generations.older = std::exchange(generations.current, {});
+    if (kind == WatchKind::kOtherReference && state_.kernel_cache.has_started() &&
+        !state_.is_stopping && !std::exchange(is_search_due_, true))
+      state_.monitors.spawn_task(watch_cached_working_directories());
+  }
   for (const KernelNodeId ancestor : state_.nodes.list_possible_ancestors(id)) {
     if (generations.current.insert(ancestor).second) start_checks(ancestor);
+  }
+}
+
+Task<> MoveWatcher::watch_cached_working_directories() {
+  const Semaphore::Permit permit = co_await search_permits_.acquire();
+  // The directories of the replaced generation can be entered until their timeouts end.
+  co_await sleep_for(kLeaseDuration);
+  is_search_due_ = false;
+  const std::vector<InodeId> inodes = co_await run_blocking(
+      state_.inspection_pool, std::bind_front(list_working_directories, state_.device));
+  for (const InodeId inode : inodes) {
+    if (const std::optional<KernelNodeId> id = state_.nodes.find_directory(inode))
+      watch_directory(*id, WatchKind::kWorkingDirectory);
   }
 }
 

@@ -52,6 +52,8 @@ class MoveWatcher {
   }
   [[nodiscard]] bool is_watched(KernelNodeId id) const;
   [[nodiscard]] absl::flat_hash_set<KernelNodeId> list_watched_nodes() const;
+  // Watches the working directories that processes have entered without a request.
+  Task<> watch_cached_working_directories();
   void handle_recalls(std::span<const LeaseKey> keys);
   void start_checks(KernelNodeId id);
   Task<> check_until_leased(KernelNodeId id);
@@ -64,6 +66,9 @@ class MoveWatcher {
   std::array<Generations, 2> generations_;
   // The number of checks of each since its last recall or move.
   absl::flat_hash_map<KernelNodeId, int> checked_nodes_;
+  // True if watch_cached_working_directories has yet to begin its search.
+  bool is_search_due_ = false;
+  Semaphore search_permits_{1};
   Semaphore check_permits_{kMaximumConcurrentCheckCount};
 };
 

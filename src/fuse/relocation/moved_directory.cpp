@@ -2,6 +2,7 @@
 
 #include "fuse/caller/kernel_stack.h"
 #include "fuse/nodes/directory_attributes.h"
+#include "fuse/relocation/cached_references.h"
 #include "fuse/relocation/required_getattr.h"
 
 namespace reelfs::fuse {
@@ -175,13 +176,14 @@ Task<bool> try_defer_lookup_error(Request& request, const KernelName& name, Erro
   const pid_t thread_id = request.get_thread_id();
   const SystemCall call = co_await state.lookups.obtain_system_call(thread_id);
   const std::optional<KernelNodeId> id = state.nodes.find_recent_directory(name);
-  if (!id || !state.nodes.get_node(*id).may_be_directory_in_use() || !call.is_known() ||
-      (state.nodes.get_directory(*id).may_be_mount_point &&
-       !may_have_passed_cached_parent(request, name, code))) {
+  if (!id || !state.nodes.get_node(*id).may_be_directory_in_use() || !call.is_known())
     co_return false;
-  }
+  const NodePin pin(state.nodes, *id);
   if (!call.sends_final_getattr() &&
       !KernelStack(co_await read_sleeping_stack(thread_id)).is_path_walk())
+    co_return false;
+  if (!may_have_passed_cached_parent(request, name, code) &&
+      co_await may_be_mount_point(request, *id))
     co_return false;
   const Result<Attributes> attributes = co_await read_directory_permissions(request, *id);
   if (!attributes) co_return false;
@@ -190,8 +192,7 @@ Task<bool> try_defer_lookup_error(Request& request, const KernelName& name, Erro
   if (state.nodes.find_directory(name) == id &&
       !state.nodes.needs_move(attributes->inode, name.parent)) {
     request.reply_with_unlisted_entry(name, *attributes);
-  } else if (KernelStack(co_await read_sleeping_stack(thread_id)).is_revalidation() &&
-             state.nodes.find_node(*id) != nullptr) {
+  } else if (KernelStack(co_await read_sleeping_stack(thread_id)).is_revalidation()) {
     // The kernel would drop the dentry even after its relocation.
     request.reply_with_node(*id, *attributes);
   } else {

@@ -6,6 +6,7 @@
 
 #include "fuse/caller/kernel_stack.h"
 #include "fuse/kernel/kernel_request.h"
+#include "fuse/relocation/cached_references.h"
 #include "fuse/relocation/moved_directory.h"
 #include "fuse/relocation/required_getattr.h"
 
@@ -46,13 +47,14 @@ std::vector<KernelNodeId> list_former_parents(NodeTable& nodes, KernelNodeId id,
 }
 
 // True if `call` cannot use any of `parents` without a request for it.
-bool is_use_observable(NodeTable& nodes, const SystemCall& call,
-                       const std::vector<KernelNodeId>& parents) {
+Task<bool> is_use_observable(Request& request, const SystemCall& call,
+                             const std::vector<KernelNodeId>& parents) {
   if (!call.sends_final_getattr() && (call.is_stat() || call.may_keep_hidden_reference()))
-    return false;
-  return std::ranges::none_of(parents, [&](KernelNodeId parent) {
-    return parent == kRootNode || nodes.get_directory(parent).may_be_mount_point;
-  });
+    co_return false;
+  for (const KernelNodeId parent : parents) {
+    if (parent == kRootNode || co_await may_be_mount_point(request, parent)) co_return false;
+  }
+  co_return true;
 }
 
 }  // namespace
@@ -98,7 +100,7 @@ Task<Status> ParentVerifier::verify_parent(Request& request, KernelNodeId id) {
   std::vector<KernelNodeId> parents = list_former_parents(state_.nodes, id, parent);
   const bool needs_retry = !is_retry && lock_timeout && *lock_timeout <= Duration();
   if (needs_retry || state_.relocator.may_be_renamed(id) ||
-      !is_use_observable(state_.nodes, call, parents)) {
+      !co_await is_use_observable(request, call, parents)) {
     // The repeated call begins without locks, and gets the longer timeout.
     state_.lookups.forget_lookups(thread_id);
     if (expected_retries_.size() >= kMaximumThreadCount) expected_retries_.clear();
@@ -131,7 +133,10 @@ Task<bool> ParentVerifier::precedes_unleased_search(Request& request, DirectoryL
     co_return false;
   }
   const std::optional<KernelNodeId> id = nodes.find_directory(link.inode);
-  if (id && nodes.get_directory(*id).may_be_mount_point) co_return false;
+  // A cached directory can have become a mount point without a request.
+  if (id &&
+      (nodes.get_directory(*id).may_be_mount_point || nodes.get_node(*id).has_had_entry_timeout))
+    co_return false;
   co_return KernelStack(co_await read_sleeping_stack(request.get_thread_id())).is_path_walk();
 }
 

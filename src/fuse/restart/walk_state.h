@@ -82,7 +82,7 @@ void MoveWatcher::Generations::transfer_state(auto& archive) {
 void MoveWatcher::transfer_state(auto& archive) {
   // The next daemon checks every watched directory.
   REELFS_TRANSFER_MEMBERS(archive, (generations_), state_, attached_session_, checked_nodes_,
-                          check_permits_);
+                          is_search_due_, search_permits_, check_permits_);
 }
 
 void KernelCache::NodeUsage::transfer_state(auto& archive) {

@@ -53,6 +53,16 @@ class NameTest(CachedMountTest):
         self.move_shot()
         self.assertEqual(self.list_successful_calls(), {})
 
+    def test_rename_of_a_directory_that_became_a_mount_point_while_it_was_cached(self):
+        self.make_directories("wip/local scratch")
+        self.wait_until_cached("wip/local scratch")
+        scratch = self.local / "wip/local scratch"
+        self.assertEqual(libc.mount(b"tmpfs", bytes(scratch), b"tmpfs", 0, None), 0)
+        for path in (scratch, self.local / "wip/renamed"):
+            self.addCleanup(libc.umount, bytes(path))
+        os.rename(self.remote / "wip/local scratch", self.remote / "wip/renamed")
+        self.assertEqual(get_error_name(os.listdir, scratch), "ENOENT")
+
     def test_remote_move(self):
         self.wait_until_cached("wip/shot/latest/../cache" if MODE == "full" else "wip/shot/cache")
         self.move_shot()

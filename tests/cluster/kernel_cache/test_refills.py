@@ -1,4 +1,5 @@
 """Fills that precede the next use. An emulated guest is too slow to make a burst of uses."""
+import contextlib
 import os
 import time
 
@@ -26,6 +27,22 @@ class RefillTest(CachedMountTest):
         wait_until(launch_after_idleness)
         os.rename(self.remote / "wip/shot", self.remote / "shot")
         self.assertFalse(os.path.exists(self.local / "wip/shot"))
+
+    def test_cached_working_directory_follows_a_move_after_many_other_fills(self):
+        # More than the two generations of MoveWatcher.
+        packages = [f"packages/{index // 50}/{index}" for index in range(2200)]
+        self.make_directories("wip/shot", "final", *packages)
+        self.wait_until_cached("wip/shot")
+        with contextlib.chdir(self.local / "wip/shot"):
+            for start_index in range(0, len(packages), 100):
+                pending = packages[start_index:start_index + 100]
+
+                def are_all_cached():
+                    pending[:] = [path for path in pending if not self.is_cached(path)]
+                    return not pending
+                wait_until(are_all_cached)
+            os.rename(self.remote / "wip/shot", self.remote / "final/shot")
+            wait_until(lambda: os.getcwd() == str(self.local / "final/shot"))
 
     def test_listing_keeps_the_attributes_cached(self):
         self.make_directories("python")
