@@ -63,6 +63,7 @@ while a node was added, and then change a file in a directory of that shard. Mak
 
 A grant reads the attributes of all open files concurrently, mostly from leases, and refreshes those that another client has changed.
 Waiting for an unavailable file would stop every lock call of the mount, and skipping it would leave old pages. So after 2 s its pages are dropped, and its reads wait instead.
+That [kept the old size](../bugs/mount-locks/grant-keeps-old-size.md), so the grant now waits.
 
 A release writes back every other cached file with an `O_RDWR` descriptor, on one thread and with one read of `/proc/locks`. Concurrent releases share that.
 

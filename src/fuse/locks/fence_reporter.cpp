@@ -68,7 +68,7 @@ std::optional<dev_t> find_terminal_device(const FileDescriptor& file, UserId use
             &attributes) != 0 ||
       !S_ISCHR(attributes.stx_mode) || (user != kRootUser && user.value != attributes.stx_uid) ||
       (attributes.stx_rdev_major != UNIX98_PTY_SLAVE_MAJOR &&
-       attributes.stx_rdev_major != TTY_MAJOR)) {
+       attributes.stx_rdev_major != PTY_SLAVE_MAJOR && attributes.stx_rdev_major != TTY_MAJOR)) {
     return std::nullopt;
   }
   return makedev(attributes.stx_rdev_major, attributes.stx_rdev_minor);

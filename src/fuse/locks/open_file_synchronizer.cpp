@@ -12,26 +12,45 @@
 namespace reelfs::fuse {
 namespace {
 
-// Longer than a failover, which therefore drops no pages.
-constexpr Duration kAttributeReadTimeout = 2s;
+constexpr Duration kInterruptionPollInterval = 100ms;
 // A collection can wait for an unavailable file.
 constexpr Duration kCollectionWaitTimeout = 1s;
 
-// `file` keeps the session, and makes it remember the attributes.
-Task<> read_file_attributes(MountState& state, HandleId id, SessionFilePointer file,
-                            Future<SessionFilePointer> result) {
-  if (file->session->has_ended()) {
-    static_cast<void>(co_await reopen_handle(state, id));
-    if (const FileHandle* handle = state.files.find_handle(id)) file = handle->current;
+// True if the error of an attribute read means that every request for the file fails too.
+bool is_file_inaccessible(ErrorCode code) {
+  return code == ErrorCode::kSessionExpired || code == ErrorCode::kStaleInode ||
+         code == ErrorCode::kAccessDenied;
+}
+
+// The returned file keeps its session, and makes it remember the attributes.
+Task<Result<SessionFilePointer>> read_file_attributes(MountState& state, HandleId id) {
+  SessionFilePointer open = state.files.get_handle(id).current;
+  if (open->session->has_ended()) {
+    CO_RETURN_IF_ERROR(co_await reopen_handle(state, id));
+    if (const FileHandle* handle = state.files.find_handle(id)) open = handle->current;
   }
-  const bool is_read =
-      (co_await file->session->get_attributes(file->file->get_inode())).has_value();
-  result.set_value(is_read ? std::move(file) : nullptr);
+  CO_RETURN_IF_ERROR(co_await open->session->get_attributes(open->file->get_inode()));
+  co_return open;
 }
 
 }  // namespace
 
-Task<> OpenFileSynchronizer::refresh_other_files(KernelNodeId locked_node) {
+Task<Status> OpenFileSynchronizer::refresh_other_files(KernelNodeId locked_node, Duration timeout,
+                                                       const client::Interruption* interruption) {
+  const TimePoint deadline = get_loop().get_time() + timeout;
+  const Future<Status> result;
+  TaskScope scope;
+  scope.spawn_task(refresh_files(select_handles(locked_node), result));
+  while (!co_await result.wait_for(kInterruptionPollInterval)) {
+    if (interruption != nullptr && interruption->is_requested())
+      co_return make_error(ErrorCode::kInterrupted);
+    if (get_loop().get_time() >= deadline) co_return make_error(ErrorCode::kTimeout);
+  }
+  co_return result.take_ready_value();
+}
+
+// Returns one handle of each node, from the current session if there is one.
+std::vector<HandleId> OpenFileSynchronizer::select_handles(KernelNodeId locked_node) const {
   absl::flat_hash_map<KernelNodeId, HandleId> handles;
   for (const HandleId id : state_.files.list_ids()) {
     const FileHandle& handle = state_.files.get_handle(id);
@@ -42,45 +61,47 @@ Task<> OpenFileSynchronizer::refresh_other_files(KernelNodeId locked_node) {
     if (!handle.current->session->has_ended() || !handles.contains(handle.node))
       handles[handle.node] = id;
   }
-  std::vector<Task<>> refreshes;
-  refreshes.reserve(handles.size());
-  for (const auto& [node, id] : handles) refreshes.push_back(refresh_file(id));
-  co_await wait_for_all(std::move(refreshes));
+  std::vector<HandleId> ids;
+  ids.reserve(handles.size());
+  for (const auto& [node, id] : handles) ids.push_back(id);
+  return ids;
 }
 
-Task<> OpenFileSynchronizer::refresh_file(HandleId id) {
+Task<> OpenFileSynchronizer::refresh_files(std::vector<HandleId> ids, Future<Status> result) {
+  std::vector<Task<Status>> refreshes;
+  refreshes.reserve(ids.size());
+  for (const HandleId id : ids) refreshes.push_back(refresh_file(id));
+  Status status;
+  for (Status& outcome : co_await wait_for_all(std::move(refreshes))) {
+    if (!outcome) status = std::move(outcome);
+  }
+  result.set_value(std::move(status));
+}
+
+Task<Status> OpenFileSynchronizer::refresh_file(HandleId id) {
   // The kernel can release the handle and forget the node meanwhile.
   const KernelNodeId node = state_.files.get_handle(id).node;
   const SessionFilePointer previous = state_.files.get_handle(id).current;
   const NodePin pin(state_.nodes, node);
-  const SessionFilePointer open = co_await try_read_attributes(node, id);
+  const Result<SessionFilePointer> open = co_await read_file_attributes(state_, id);
   if (!open) {
-    // Reads of the file then wait for its shard, and the lock call need not.
+    if (!is_file_inaccessible(open.error().code)) co_return make_error(open.error());
     previous->file->invalidate_content();
-    co_return co_await drop_pages_around_reads(state_, node);
+    co_await drop_cached_pages(state_, node);
+    co_return Status();
   }
-  const client::BaseVersion version = co_await open->file->obtain_base_version();
-  // A failure is logged, and must not fail a lock that may be unrelated to the file.
-  if (!state_.nodes.get_node(node).page_cache.find_refresh(version))
-    static_cast<void>(co_await refresh_kernel_file_size(state_, node, *open->file));
-  co_await refresh_pages(state_, node, *open->file);
-}
-
-Task<SessionFilePointer> OpenFileSynchronizer::try_read_attributes(KernelNodeId node, HandleId id) {
-  if (unavailable_nodes_.contains(node)) co_return nullptr;
-  const Future<SessionFilePointer> result;
-  state_.requests.spawn_task(
-      read_file_attributes(state_, id, state_.files.get_handle(id).current, result));
-  if (co_await result.wait_for(kAttributeReadTimeout)) co_return result.take_ready_value();
-  state_.requests.spawn_task(mark_unavailable_until(node, result));
-  co_return nullptr;
-}
-
-Task<> OpenFileSynchronizer::mark_unavailable_until(KernelNodeId node,
-                                                    Future<SessionFilePointer> result) {
-  unavailable_nodes_.insert(node);
-  co_await result.get_value();
-  unavailable_nodes_.erase(node);
+  client::OpenFile& file = *(*open)->file;
+  const client::BaseVersion version = co_await file.obtain_base_version();
+  // Otherwise only this mount has changed the size, and a refresh would wait for its writes.
+  const KernelFileSize& file_size = state_.nodes.get_node(node).file_size;
+  if (const FileHandle* handle = state_.files.find_handle(id);
+      handle == nullptr || handle->refreshed_size_version != version ||
+      !file_size.is_confirmed(file_size.get_version())) {
+    CO_RETURN_IF_ERROR(co_await refresh_kernel_file_size(state_, node, file));
+  }
+  if (FileHandle* handle = state_.files.find_handle(id)) handle->refreshed_size_version = version;
+  co_await refresh_pages(state_, node, file);
+  co_return Status();
 }
 
 Task<> OpenFileSynchronizer::collect_other_stores(InodeId locked_inode) {
@@ -98,10 +119,13 @@ Task<> OpenFileSynchronizer::collect_other_stores(InodeId locked_inode) {
   const Semaphore::Permit permit = co_await collection_mutex_.acquire();
   std::vector<KernelNodeId> nodes(uncollected_nodes_.begin(), uncollected_nodes_.end());
   uncollected_nodes_.clear();
-  if (const Status status = co_await collect_stores_of_files(state_, std::move(nodes)); !status) {
+  if (const Status status = co_await collect_stores_of_files(state_, nodes); !status) {
     spdlog::error(
         "cannot collect the stores to mappings before the release of a lock on inode {}: {}",
         locked_inode, describe_error(status.error()));
+    // They must not be committed after the release.
+    for (const KernelNodeId node : nodes)
+      record_failed_write_back(state_, node, status.error().code);
   }
   completion.set_value(true);
 }

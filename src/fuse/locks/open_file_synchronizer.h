@@ -3,7 +3,9 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <vector>
 
+#include "client/file/open_file.h"
 #include "fuse/nodes/node_table.h"
 #include "runtime/future.h"
 #include "runtime/semaphore.h"
@@ -20,9 +22,12 @@ class OpenFileSynchronizer {
  public:
   explicit OpenFileSynchronizer(MountState& state) : state_(state) {}
 
-  // After a grant, updates the size and the pages of each file that another client has changed.
-  Task<> refresh_other_files(KernelNodeId locked_node);
-  // Before a release, waits until the session has buffered the stores to their mappings.
+  // Updates the size and the pages of each file that another client has changed. After an error,
+  // which can be kTimeout or kInterrupted, a file can be out of date, so no lock may be granted.
+  Task<Status> refresh_other_files(KernelNodeId locked_node, Duration timeout,
+                                   const client::Interruption* interruption = nullptr);
+  // Before a release, waits until the session has buffered the stores to their mappings, or has
+  // recorded their loss.
   Task<> collect_other_stores(InodeId locked_inode);
   // A collection opens files of the mount, which makes umount fail with EBUSY. The close of a
   // locked file does not wait for it, so the close of a collected file must.
@@ -31,14 +36,11 @@ class OpenFileSynchronizer {
   void transfer_state(auto& archive);
 
  private:
-  Task<> refresh_file(HandleId id);
-  // Returns the file that has seen them, or nullptr if the read fails or exceeds its timeout.
-  Task<SessionFilePointer> try_read_attributes(KernelNodeId node, HandleId id);
-  Task<> mark_unavailable_until(KernelNodeId node, Future<SessionFilePointer> result);
+  [[nodiscard]] std::vector<HandleId> select_handles(KernelNodeId locked_node) const;
+  Task<> refresh_files(std::vector<HandleId> ids, Future<Status> result);
+  Task<Status> refresh_file(HandleId id);
 
   MountState& state_;
-  // Each has an unanswered attribute read that has exceeded its timeout.
-  std::set<KernelNodeId> unavailable_nodes_;
   // Concurrent releases share one collection.
   std::set<KernelNodeId> uncollected_nodes_;
   Semaphore collection_mutex_{1};

@@ -2,6 +2,7 @@
 #include "fuse/operations/lock_operations.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "fuse/kernel/conversions.h"
 #include "fuse/operations/dispatch.h"
@@ -11,6 +12,11 @@
 
 namespace reelfs::fuse {
 namespace {
+
+// The first is longer than a failover. It doubles up to the second, so that their sum exceeds the
+// longest outage that a session survives.
+constexpr Duration kMinimumRefreshTimeout = 2s;
+constexpr Duration kMaximumRefreshTimeout = 64s;
 
 // Passes the kernel's INTERRUPT for `request` on to a lock wait, while this object exists.
 class InterruptListener {
@@ -41,22 +47,49 @@ Task<Status> serve_test_lock(Request& request, HandleId id, FileLock lock) {
 }
 
 // The new holder must read up to the end that the previous one left, and append there.
-Task<Status> refresh_size_for_lock(MountState& state, KernelNodeId id, const SessionFile& open) {
+Task<Status> refresh_files_for_lock(MountState& state, KernelNodeId id, const SessionFile& open,
+                                    Duration timeout) {
   CO_RETURN_IF_ERROR(co_await open.session->get_attributes(open.file->get_inode()));
-  Status status = co_await refresh_kernel_file_size(state, id, *open.file);
-  co_return state.nodes.get_node(id).file_size.has_readable_handle() ? std::move(status) : Status();
+  CO_RETURN_IF_ERROR(co_await refresh_kernel_file_size(state, id, *open.file));
+  co_return co_await state.file_synchronizer.refresh_other_files(id, timeout);
 }
 
-Task<Status> change_lock(Request& request, KernelNodeId node, const SessionFile& open,
-                         FileLock lock, bool waits) {
-  const auto on_grant = [&] { return refresh_size_for_lock(request.get_state(), node, open); };
-  if (waits) {
-    InterruptListener listener(request);
-    const RequestGate::LockWait wait(request.get_state().request_gate, listener.get_interruption());
-    co_return co_await open.file->wait_for_lock(lock, &listener.get_interruption(), on_grant);
-  }
+// Undoes the grant and returns kTimeout if the other files take longer than `refresh_timeout`.
+Task<Status> try_change_lock(MountState& state, KernelNodeId node, const SessionFile& open,
+                             FileLock lock, client::Interruption* wait_interruption,
+                             Duration refresh_timeout) {
+  const auto on_grant = [&] { return refresh_files_for_lock(state, node, open, refresh_timeout); };
+  if (wait_interruption != nullptr)
+    co_return co_await open.file->wait_for_lock(lock, wait_interruption, on_grant);
   CO_ASSIGN_OR_RETURN(const auto conflict, co_await open.file->set_lock(lock, on_grant));
   co_return conflict ? make_error(ErrorCode::kLockConflict) : Status();
+}
+
+// While another open file is unavailable, this waits without the lock, which other mounts can use.
+Task<Status> change_lock(Request& request, KernelNodeId node, const SessionFile& open,
+                         FileLock lock, bool waits) {
+  MountState& state = request.get_state();
+  InterruptListener listener(request);
+  client::Interruption& interruption = listener.get_interruption();
+  std::optional<RequestGate::LockWait> wait;
+  if (waits) wait.emplace(state.request_gate, interruption);
+  // Another owner can prevent the undoing of a downgrade.
+  const bool may_downgrade =
+      lock.type == LockType::kShared && !open.file->list_lock_boundaries().empty();
+  Duration timeout = may_downgrade ? kMaximumRefreshTimeout : kMinimumRefreshTimeout;
+  for (bool is_first = true; timeout <= kMaximumRefreshTimeout; timeout *= 2, is_first = false) {
+    Status status;
+    if (!is_first)
+      status = co_await state.file_synchronizer.refresh_other_files(node, timeout, &interruption);
+    if (status) {
+      status = co_await try_change_lock(state, node, open, lock, waits ? &interruption : nullptr,
+                                        timeout);
+    }
+    if (!has_error(status, ErrorCode::kTimeout)) co_return status;
+  }
+  spdlog::error("a lock request on inode {} has failed, because another open file is unavailable",
+                open.file->get_inode());
+  co_return make_error(ErrorCode::kIoError);
 }
 
 // Makes the kernel read the pages at the ends of `lock` again, if they lack their baseline.
@@ -95,7 +128,6 @@ Task<Status> set_lock_and_synchronize(Request& request, KernelNodeId node, Handl
   } else {
     // The new holder must read what the previous one wrote.
     co_await refresh_pages(state, node, *open->file);
-    co_await state.file_synchronizer.refresh_other_files(node);
   }
   co_await drop_boundary_pages(state, node, *open->file, lock);
   co_return Status();

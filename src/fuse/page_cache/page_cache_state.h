@@ -141,16 +141,6 @@ class PageCacheState {
   [[nodiscard]] bool has_waiting_read() const {
     return std::ranges::any_of(transfers_, &Transfer::is_waiting_);
   }
-  // Makes each unanswered read fetch its data again. Returns the spans of all transfers, sorted.
-  std::vector<ByteSpan> repeat_transfers() {
-    std::vector<ByteSpan> spans;
-    for (Transfer& transfer : transfers_) {
-      transfer.has_overlap_ = true;
-      spans.push_back(transfer.span_);
-    }
-    std::ranges::sort(spans, {}, &ByteSpan::begin);
-    return spans;
-  }
   [[nodiscard]] bool has_transfer(ByteSpan span) const {
     span.begin = round_down_to_page(span.begin);
     return std::ranges::any_of(transfers_, [span](const Transfer& transfer) {

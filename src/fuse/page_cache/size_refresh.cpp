@@ -67,7 +67,7 @@ Task<Status> refresh_kernel_file_size(MountState& state, KernelNodeId id,
     if (file_size.has_unconfirmed_shrink()) {
       spdlog::warn(
           "cannot lower the kernel's size of inode {} to {} through the mount point {}; "
-          "opens bypass the page cache, and locks fail until older descriptors are closed",
+          "opens bypass the page cache, and lock requests fail while the file is open",
           file.get_inode(), size, state.options.mount_point);
       co_return make_error(ErrorCode::kIoError);
     }

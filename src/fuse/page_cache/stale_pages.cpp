@@ -43,20 +43,10 @@ Task<> refresh_pages(MountState& state, KernelNodeId id, client::OpenFile& file)
   co_await completion->get_value();
 }
 
-Task<> drop_pages_around_reads(MountState& state, KernelNodeId id) {
+Task<> drop_cached_pages(MountState& state, KernelNodeId id) {
   PageCacheState& page_cache = state.nodes.get_node(id).page_cache;
   page_cache.forget_refresh();
-  if (!page_cache.may_have_pages()) co_return;
-  // A page keeps its content during its write-back.
-  const std::vector<ByteSpan> reads =
-      has_read_write_handle(state, id) ? std::vector<ByteSpan>() : page_cache.repeat_transfers();
-  uint64_t offset = 0;
-  for (const ByteSpan read : reads) {
-    if (offset < read.begin)
-      co_await state.file_notifier.invalidate_pages(id, {offset, read.begin});
-    offset = std::max(offset, read.end);
-  }
-  co_await state.file_notifier.invalidate_pages(id, {offset, kMaximumFileSize});
+  if (page_cache.may_have_pages()) co_await state.file_notifier.invalidate_pages(id);
 }
 
 Task<> wait_for_lowering_callers(MountState& state, KernelNodeId id) {

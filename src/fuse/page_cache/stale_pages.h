@@ -9,9 +9,8 @@ namespace reelfs::fuse {
 // seen. Direct I/O into a page that is dropped meanwhile is lost, so local changes drop none.
 Task<> refresh_pages(MountState& state, KernelNodeId id, client::OpenFile& file);
 
-// Drops the pages of an unavailable file. Those that are being read are read again instead, because
-// an invalidation would wait for them.
-Task<> drop_pages_around_reads(MountState& state, KernelNodeId id);
+// Drops the pages of a file whose version is unknown.
+Task<> drop_cached_pages(MountState& state, KernelNodeId id);
 
 // Must precede a reply that extends the kernel's size. The caller of a getattr that has lowered it
 // discards the pages beyond that size afterwards, even if they have new stores by then.

@@ -1,4 +1,6 @@
 // A lock on one file that protects other files of the mount.
+#include <sys/mount.h>
+
 #include <csignal>
 
 #include "cluster/support/mount_lock_file_fixture.h"
@@ -129,32 +131,49 @@ assert ctypes.CDLL(None, use_errno=True).umount(b"a") == 0, os.strerror(ctypes.g
   )sh"));
 }
 
+TEST_F(MountLockFileTest, GrantFailsIfTheSizeOfAnOpenFileCannotBeLowered) {
+  for (const int access_mode : {O_RDWR, O_WRONLY}) {
+    ASSERT_TRUE(run_script(
+        "printf longer >b/data; mkdir -p c; reelfs mount --config cluster/client.toml c"));
+    const FileDescriptor file = open_file("c/data", access_mode);
+    const FileDescriptor lock_file = open_file("c/lock");
+    ASSERT_EQ(umount2(get_path("c").c_str(), MNT_DETACH), 0);
+    ASSERT_TRUE(run_script("printf x >b/data"));
+    EXPECT_EQ(change_flock(lock_file, LOCK_EX), EIO);
+    const FileDescriptor remote_lock_file = open_locked_file("b/lock", LOCK_EX | LOCK_NB);
+    EXPECT_EQ(change_flock(remote_lock_file, LOCK_UN), 0);
+    EXPECT_EQ(change_flock(file, LOCK_EX), EIO);
+  }
+}
+
 using MountUnavailableShardTest = ClusterFixture;
 
 // With one replica, a stopped node makes only some of the directories unavailable.
-TEST_F(MountUnavailableShardTest, LockCallsDropThePagesOfUnavailableFilesAndDoNotWait) {
+TEST_F(MountUnavailableShardTest, GrantWaitsForTheSizeAndContentOfUnavailableFiles) {
   std::ofstream(get_path("holder.py")) << R"py(
-import concurrent.futures, fcntl, os, signal, sys, time
-def lock_and_unlock(descriptor):
+import concurrent.futures, fcntl, os, signal, sys
+def read_under_lock(descriptor):
     fcntl.flock(descriptor, fcntl.LOCK_EX)
-    fcntl.flock(descriptor, fcntl.LOCK_UN)
+    # sendfile stops at the kernel's size, and sends no getattr.
+    with open(os.memfd_create("copy"), "rb") as copy:
+        for file in files:
+            os.sendfile(copy.fileno(), file, 3, 100)
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        return os.pread(copy.fileno(), 1000, 0), {os.pread(file, 3, 0) for file in files}
 locks, files = ([os.open(f"a/{index}/{name}", os.O_RDWR) for index in range(40)]
                 for name in ("lock", "data"))
 assert all(os.pread(descriptor, 3, 0) == b"old" for descriptor in files)
 for index in range(40):
     with open(f"b/{index}/data", "r+") as file:
-        file.write("new")
+        file.write("newer")
 with concurrent.futures.ThreadPoolExecutor(80) as executor:
     os.kill(int(sys.argv[1]), signal.SIGSTOP)
     try:
-        calls = [executor.submit(lock_and_unlock, descriptor) for descriptor in locks]
-        next(concurrent.futures.as_completed(calls, timeout=40)).result()
-        reads = [executor.submit(os.pread, descriptor, 3, 0) for descriptor in files]
-        time.sleep(1)
-        assert not all(read.done() for read in reads)
+        calls = [executor.submit(read_under_lock, descriptor) for descriptor in locks]
+        assert not concurrent.futures.wait(calls, timeout=5).done
     finally:
         os.kill(int(sys.argv[1]), signal.SIGCONT)
-assert all(read.result() == b"new" for read in reads)
+assert all(call.result() == (b"er" * 40, {b"new"}) for call in calls)
 )py";
   ASSERT_TRUE(run_script("reelfs cluster start --directory cluster --nodes 2 --replicas 1"));
   ASSERT_TRUE(mount_through_node(0, "a"));
