@@ -60,11 +60,19 @@ void TrashMonitor::update_pressure(const ClusterMap& map, const TargetTable& tar
       is_enabled &&
       (write_limit.is_below_margin || is_space_short(compute_capacity(map, targets), trash_bytes) ||
        is_space_short(compute_metadata_capacity(map, targets), trash_bytes));
+  pressure_.level = 0;
+  pressure_.expires_directories = false;
+  // The capacity omits an absent disk, whose space may return. Only its return or its death
+  // decides.
+  const bool has_absent_disk = std::ranges::any_of(targets.list_targets(), [](const auto& status) {
+    return status.state == NodeState::kActive && !status.is_alive;
+  });
+  if (has_shortage && has_absent_disk && !write_limit.is_below_margin) return;
+
   Duration& duration = pressure_.shortage_duration;
   duration = has_shortage ? duration + elapsed_time : Duration();
   if (has_shortage && pressure_.remaining_recurrence_time > Duration())
     duration = std::max(duration, kShortageConfirmationDelay);
-  pressure_.level = 0;
   if (duration >= kShortageConfirmationDelay) {
     pressure_.remaining_recurrence_time = kShortageRecurrenceWindow;
     pressure_.level = static_cast<uint32_t>(

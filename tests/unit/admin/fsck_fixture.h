@@ -11,8 +11,8 @@ namespace reelfs::admin {
 // Damages the tree with transaction steps that no operation would plan, sent as a node sends them.
 class FsckTest : public ClusterTest {
  protected:
-  FsckTest() {
-    simulation::ClusterOptions options = make_options(3);
+  explicit FsckTest(size_t node_count = 3) {
+    simulation::ClusterOptions options = make_options(node_count);
     options.node.metadata.splits.entry_threshold = 6;
     start_cluster(options);
     file_ = run_client(publish_file("/outer/inner/frame", kChunkedFileSize)).value();
