@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
+
 #include "base/hash.h"
 #include "client/session/directory_reader.h"
 #include "protocol/limit_error.h"
@@ -19,6 +21,10 @@ constexpr Duration kImportSessionTimeout = 30s;
 constexpr Duration kImportProgressInterval = 1s;
 
 using ExistingEntries = absl::flat_hash_map<std::string, DirectoryEntry>;
+
+bool is_temporary_entry(const DirectoryEntry& entry) {
+  return entry.name.starts_with(kTemporaryNamePrefix) && entry.type != FileType::kDirectory;
+}
 
 // Awaits the tasks of one directory.
 class TaskGroup {
@@ -111,9 +117,6 @@ class TreeImporter {
     client::Session& session = choose_session();
     report_omissions(directory.path, *directory.source);
     CO_ASSIGN_OR_RETURN(Attributes attributes, co_await session.get_attributes(directory.copy));
-    // First, so that no child is ever accessible to more users than in the source.
-    CO_RETURN_IF_ERROR(
-        co_await copy_attributes(session, *directory.source, attributes, /*includes_times=*/false));
     ExistingEntries existing;
     if (!directory.is_new) {
       CO_ASSIGN_OR_RETURN(
@@ -121,11 +124,22 @@ class TreeImporter {
           co_await client::list_directory(session, {}, directory.copy, is_whole_import()));
       for (DirectoryEntry& entry : entries) existing.emplace(entry.name, std::move(entry));
     }
+    // The attributes of such a source are those of a mount point.
+    if (names.empty() && !std::ranges::all_of(existing, [](const auto& entry) {
+          return is_temporary_entry(entry.second);
+        })) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "the source is empty, as an unmounted file system is, so the copy "
+                           "stays unchanged; delete its content through a mount");
+    }
+    // Before the children, so that none is ever accessible to more users than in the source.
+    CO_RETURN_IF_ERROR(
+        co_await copy_attributes(session, *directory.source, attributes, /*includes_times=*/false));
     co_await import_children(directory, names, existing);
     CO_RETURN_IF_ERROR(fatal_status_);
     ++context_.counts.directory_count;
     if (!is_whole_import()) co_return Status();
-    co_await delete_other_entries(directory, std::move(existing), names.empty());
+    co_await delete_other_entries(directory, std::move(existing));
     CO_RETURN_IF_ERROR(co_await copy_extended_attributes(session, *directory.source, directory.copy,
                                                          directory.is_new));
     CO_ASSIGN_OR_RETURN(attributes, co_await session.get_attributes(directory.copy));
@@ -213,19 +227,10 @@ class TreeImporter {
     co_return std::pair(directory->inode, is_new);
   }
 
-  Task<> delete_other_entries(const Directory& directory, ExistingEntries entries,
-                              bool is_source_empty) {
+  Task<> delete_other_entries(const Directory& directory, ExistingEntries entries) {
     TaskGroup tasks;
     for (const auto& [name, entry] : entries) {
-      const bool is_temporary =
-          name.starts_with(kTemporaryNamePrefix) && entry.type != FileType::kDirectory;
-      if (!is_temporary && !options_.deletes_entries) continue;
-      if (!is_temporary && is_source_empty) {
-        context_.add_problem(directory.path,
-                             "the source is empty, as an unmounted file system is, so the content "
-                             "of the copy stays; delete that through a mount");
-        break;
-      }
+      if (!is_temporary_entry(entry) && !options_.deletes_entries) continue;
       Semaphore::Permit permit = co_await file_slots_.acquire();
       tasks.spawn_task(delete_child({directory, name, entry}), std::move(permit));
     }

@@ -93,6 +93,22 @@ TEST_F(ImportTest, RepetitionAppliesOnlyTheChanges) {
   )sh"));
 }
 
+TEST_F(ImportTest, CopyOfAnUnmountedDirectoryKeepsItsPermissions) {
+  EXPECT_TRUE(run_with_source(R"sh(
+    chown 1000 old/shot/plates
+    chmod 700 old/shot/plates
+    setfattr -n user.client -v secret old/shot/plates
+    import
+    expected=$(describe a/shows/x/shot/plates)
+    rm -r old/shot/plates
+    mkdir -m 755 old/shot/plates
+    for option in '' --delete '--part-count 2 --part-index 1'; do
+      expect_problem './shot/plates: the source is empty' $option
+      diff - <(describe a/shows/x/shot/plates) <<<"$expected"
+    done
+  )sh"));
+}
+
 TEST_F(ImportTest, KeepsNewerFilesAndTheCopyOfAnUnmountedSource) {
   EXPECT_TRUE(run_with_source(R"sh(
     touch -d yesterday old/shot/scene
