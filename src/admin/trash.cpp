@@ -62,7 +62,6 @@ class TreeRestorer {
       if (entry.row.type == FileType::kDirectory) removed_directories_[entry.row.inode] = &entry;
     }
     std::vector<SelectedFile> files;
-    std::set<std::pair<InodeId, std::string>> selected_names;
     for (const RemovedEntry& entry : entries_) {
       if (!entry.is_recent) continue;
       CO_ASSIGN_OR_RETURN(const bool is_selected, co_await is_in_tree(entry));
@@ -74,7 +73,7 @@ class TreeRestorer {
       const Result<InodeId> directory = co_await restore_directory(entry.row.removal.directory);
       if (!directory) {
         co_await record_outcome(entry, make_error(directory.error()));
-      } else if (selected_names.emplace(*directory, entry.row.removal.name).second) {
+      } else if (selected_names_.emplace(*directory, entry.row.removal.name).second) {
         files.push_back({&entry, *directory});
       } else {
         ++report_.older_version_count;
@@ -183,7 +182,10 @@ class TreeRestorer {
 
   Task<Result<InodeId>> restore_entry(const RemovedEntry& entry, InodeId directory) {
     std::string name = entry.row.removal.name;
-    Result<InodeId> inode = co_await send_restore_request(entry, {directory, name});
+    Result<InodeId> inode = make_error(ErrorCode::kAlreadyExists);
+    // The files are restored last, but a selected one was removed after this directory.
+    if (entry.row.type != FileType::kDirectory || !selected_names_.contains({directory, name}))
+      inode = co_await send_restore_request(entry, {directory, name});
     if (has_error(inode, ErrorCode::kAlreadyExists)) {
       const std::string suffix = fmt::format(".undeleted-{}", entry.row.inode.value);
       name = name.substr(0, kMaximumNameLength - suffix.size()) + suffix;
@@ -239,6 +241,8 @@ class TreeRestorer {
   std::map<InodeId, const RemovedEntry*> removed_directories_;
   std::map<InodeId, MatchedCount> matched_counts_;
   std::map<InodeId, Result<InodeId>> restored_directories_;
+  // The live directory and the name of each file that will be restored.
+  std::set<std::pair<InodeId, std::string>> selected_names_;
   UndeleteReport report_;
 };
 

@@ -21,7 +21,9 @@ constexpr uint64_t kSmallDiskBytes = 64 * kMebibyte;
 
 class TrashTest : public FsckTest {
  protected:
-  TrashTest() { EXPECT_TRUE(is_ok(simulation::set_trash_retention(*cluster_, 1h))); }
+  explicit TrashTest(size_t node_count = 3) : FsckTest(node_count) {
+    EXPECT_TRUE(is_ok(simulation::set_trash_retention(*cluster_, 1h)));
+  }
 
   Result<Attributes> find_path(const std::string& path) {
     return run_client(client::resolve_path(*session_, {}, path));
@@ -141,6 +143,18 @@ TEST_F(TrashTest, RestoresTheLastReplacedFileBesideItsReplacement) {
   expect_intact_files();
 }
 
+TEST_F(TrashTest, LastFileOfAPathPrecedesAnEarlierDirectory) {
+  remove_path("/outer/inner/frame");
+  remove_path("/outer/inner", RemoveKind::kDirectory);
+  simulator_.run_for(1s);
+  const InodeId file = run_client(publish_file("/outer/inner", 10)).value();
+  remove_path("/outer/inner");
+  undelete_path("/outer");
+  EXPECT_EQ(find_path("/outer/inner").value().inode, file);
+  EXPECT_EQ(find_path(fmt::format("/outer/inner.undeleted-{}/frame", inner_.value)).value().inode,
+            file_);
+}
+
 TEST_F(TrashTest, DirectoryOfAnotherOwnerGetsNoFile) {
   remove_outer_tree();
   const InodeId outer = run_client(client::create_directories(*session_, {}, "/outer")).value();
@@ -248,6 +262,37 @@ TEST_F(TrashTest, ShortageIsConfirmedAcrossElectionsOfTheController) {
     simulator_.run_for(15s);
   }
   EXPECT_LT(list_trash_rows().size(), file_count);
+}
+
+class FourNodeTrashTest : public TrashTest {
+ protected:
+  FourNodeTrashTest() : TrashTest(4) {}
+};
+
+// The next controller has no report of the absent node, and the other three include a full one.
+TEST_F(FourNodeTrashTest, AbsentControllerBesideAFullDiskExpiresNothing) {
+  constexpr uint64_t kFileCount = 40;
+  const NodeId controller = collect_status().shards.back().leader.value();
+  const NodeId full_node((controller.value + 1) % 4);
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    const std::string path = fmt::format("/old{}", index);
+    ASSERT_TRUE(is_ok(run_client(publish_file(path, kMebibyte))));
+    remove_path(path);
+    published_files_.erase(path);
+  }
+  auto& disk = cluster_->get_host(full_node).get_data_disk();
+  ASSERT_TRUE(
+      disk.open_file("filler", OpenMode::kCreateIfMissing).value()->set_size(400 * kMebibyte));
+  disk.set_capacity(disk.get_used_bytes() + 32 * kMebibyte);
+  simulator_.run_for(60s);
+  ASSERT_EQ(list_trash_rows().size(), kFileCount);
+  ASSERT_EQ(collect_status().shards.back().leader, controller);
+
+  cluster_->get_host(controller).kill_process();
+  simulator_.run_for(2min);
+  cluster_->start_node(controller);
+  simulator_.run_for(10s);
+  EXPECT_EQ(undelete_path("/").file_count, kFileCount);
 }
 
 TEST_F(TrashTest, DirectoryWithWiderAccessGetsNoFile) {
