@@ -86,6 +86,11 @@ Task<Result<Bytes>> Channel::call_encoded(MethodId method, SplicedString frame, 
   co_return std::move(call.get_outcome());
 }
 
+Task<> Channel::deliver_local_refusal(CallId id, OverdueRequestLimiter& limiter, ShardId shard) {
+  Error error = co_await limiter.wait_for_refusal(shard);
+  if (PendingCall* call = calls_.find_call(id)) call->complete_call(make_error(std::move(error)));
+}
+
 Task<Result<Bytes>> Channel::relay_encoded(const Channel& target, MethodId method,
                                            SplicedString frame, Duration timeout) {
   return call(

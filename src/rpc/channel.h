@@ -119,17 +119,26 @@ class Channel {
     if (handler == nullptr) co_return make_error(make_unknown_method_error(Request::kMethod));
     handler->count_call();
     // A method id belongs to one request type.
-    const auto& function = static_cast<RequestHandler<Request>*>(handler)->get_function();
+    auto& request_handler = static_cast<RequestHandler<Request>&>(*handler);
+    const std::optional<ShardId> shard = RequestHandler<Request>::find_limited_shard(request);
+    OverdueRequestLimiter& limiter = request_handler.get_limiter();
     LocalCall<Response> call(calls_, timeout);
-    local_server_->get_handler_scope().spawn_task(deliver_local_result(
-        function(std::move(request), {&local_identity_, &address_}), call.get_id()));
+    TaskScope& scope = local_server_->get_handler_scope();
+    if (shard && limiter.is_at_limit(*shard)) {
+      scope.spawn_task(deliver_local_refusal(call.get_id(), limiter, *shard));
+    } else {
+      auto task = request_handler.get_function()(std::move(request), {&local_identity_, &address_});
+      scope.spawn_task(deliver_local_result(std::move(task), call.get_id(), limiter, shard));
+    }
     if (!call.is_complete()) co_await call.wait_for_completion();
     if (!call.result) co_return make_error(std::move(call.get_outcome().error()));
     co_return std::move(*call.result);
   }
 
   template <typename Response>
-  Task<> deliver_local_result(Task<Result<Response>> task, CallId id) {
+  Task<> deliver_local_result(Task<Result<Response>> task, CallId id,
+                              OverdueRequestLimiter& limiter, std::optional<ShardId> shard) {
+    OverdueRequestLimiter::RunningRequest running(limiter, shard, nullptr);
     Result<Response> result = co_await task;
     if (auto* call = static_cast<LocalCall<Response>*>(calls_.find_call(id))) {
       call->result.emplace(std::move(result));
@@ -139,6 +148,7 @@ class Channel {
 
   static constexpr Duration kRejectionDelay = 1ms;
 
+  Task<> deliver_local_refusal(CallId id, OverdueRequestLimiter& limiter, ShardId shard);
   Task<Result<Bytes>> relay_encoded(const Channel& target, MethodId method, SplicedString frame,
                                     Duration timeout);
   Status send_request(MethodId method, CallId call, SplicedString frame);

@@ -4,10 +4,12 @@
 #include <any>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 
 #include "rpc/frame.h"
+#include "rpc/overdue_request_limiter.h"
 #include "rpc/reply_path.h"
 #include "runtime/network.h"
 #include "runtime/task_scope.h"
@@ -46,11 +48,14 @@ struct IncomingCall {
   void reject_malformed_payload() const;
   // Counts a response against the connection's limits while it is being produced.
   void reserve_response_bytes(size_t byte_count);
+  // Stops counting the request against the connection's limits. It is still answered.
+  void release_charge();
 
   std::shared_ptr<ServerConnection> connection;
   FrameHeader header;
   // The frame and the reserved response.
   size_t charged_bytes = 0;
+  bool is_charged = true;
 };
 
 class Handler {
@@ -81,6 +86,15 @@ class RequestHandler final : public Handler {
       : Handler(FrameKind::kRequest, minimum_role), function_(std::move(function)) {}
 
   [[nodiscard]] const Function& get_function() const { return function_; }
+  OverdueRequestLimiter& get_limiter() { return limiter_; }
+  // Returns nothing for a request that the OverdueRequestLimiter does not limit.
+  static std::optional<ShardId> find_limited_shard(const Request& request) {
+    if constexpr (requires { request.get_limited_shard(); }) {
+      return request.get_limited_shard();
+    } else {
+      return std::nullopt;
+    }
+  }
 
   void handle_payload(const Bytes& payload, IncomingCall call, TaskScope& scope) override {
     Result<Request> request = decode_value<Request>(payload);
@@ -88,19 +102,32 @@ class RequestHandler final : public Handler {
       call.reject_malformed_payload();
       return;
     }
+    const std::optional<ShardId> shard = find_limited_shard(*request);
+    if (shard && limiter_.is_at_limit(*shard)) {
+      scope.spawn_task(send_refusal(std::move(call), *shard));
+      return;
+    }
     if constexpr (requires { request->estimate_response_size(); }) {
       call.reserve_response_bytes(request->estimate_response_size());
     }
     auto task = function_(std::move(*request), call.get_context());
-    scope.spawn_task(send_result(std::move(task), std::move(call)));
+    scope.spawn_task(send_result(std::move(task), std::move(call), shard));
   }
 
  private:
-  static Task<> send_result(Task<Result<typename Request::Response>> task, IncomingCall call) {
+  Task<> send_result(Task<Result<typename Request::Response>> task, IncomingCall call,
+                     std::optional<ShardId> shard) {
+    OverdueRequestLimiter::RunningRequest running(limiter_, shard, &call);
     call.send_response(encode_frame(co_await task));
   }
 
+  Task<> send_refusal(IncomingCall call, ShardId shard) {
+    call.release_charge();
+    call.send_error(co_await limiter_.wait_for_refusal(shard));
+  }
+
   Function function_;
+  OverdueRequestLimiter limiter_;
 };
 
 template <typename Message>

@@ -76,9 +76,15 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     return byte_count;
   }
 
-  void finish_request(const IncomingCall& call, SplicedString response) {
+  // A paused connection resumes at its next poll.
+  void release_charge(const IncomingCall& call) {
+    if (!call.is_charged) return;
     --request_count_;
     request_bytes_ -= call.charged_bytes;
+  }
+
+  void finish_request(const IncomingCall& call, SplicedString response) {
+    release_charge(call);
     if (!connection_) return;
     if (throttle_) throttle_->finish_request();
     send_frame({FrameKind::kResponse, call.header.method, call.header.call}, std::move(response));
@@ -274,7 +280,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   // Set for a client or an administrator while the connection is open.
   std::optional<RequestThrottle> throttle_;
   DuplicateFilter duplicate_filter_;
-  // Includes the waiting requests.
+  // Includes the waiting requests, but not the overdue ones.
   size_t request_count_ = 0;
   size_t request_bytes_ = 0;
   // A time since which the caller has been waiting and nothing was sent.
@@ -302,6 +308,11 @@ CallContext IncomingCall::get_context() const { return connection->get_context(h
 
 void IncomingCall::reserve_response_bytes(size_t byte_count) {
   charged_bytes += connection->reserve_response_bytes(byte_count);
+}
+
+void IncomingCall::release_charge() {
+  connection->release_charge(*this);
+  is_charged = false;
 }
 
 void IncomingCall::send_response(SplicedString frame) const {

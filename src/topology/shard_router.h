@@ -24,6 +24,9 @@ struct ShardRequest {
   static constexpr MethodId kMethod{Request::kMethod.value + kShardMethodOffset};
   using Response = typename Request::Response;
 
+  // See rpc::OverdueRequestLimiter.
+  [[nodiscard]] ShardId get_limited_shard() const { return shard; }
+
   ShardId shard;
   Request request;
 };
