@@ -21,8 +21,9 @@ static_assert(kMaximumMeasurementAge + kMaximumSummaryAge < kDefaultShardTimeout
 constexpr Duration kCreditBurst = 500ms;
 // A request then returns to its sender, so that abandoned ones do not accumulate.
 constexpr Duration kCreditTimeout = 1s;
-// Removals continue even if the steps that never wait, such as NFS opens, exceed the rate.
-constexpr Duration kUncreditedReleaseInterval = 100ms;
+// Removals continue, and new data gets its error, even after a step that needs many seconds of the
+// rate, or while the steps that never wait, such as NFS opens, exceed it.
+constexpr Duration kUncreditedRequestInterval = 100ms;
 
 tl::unexpected<Error> make_rate_error(const WriteLimit& limit) {
   return make_error(ErrorCode::kUnavailable,
@@ -58,9 +59,13 @@ bool SpaceAdmission::is_restricted() const {
 Task<Status> SpaceAdmission::wait_for_admission(SpaceUse largest_use) {
   const WriteLimit& limit = router_.get_write_limit();
   if (!co_await wait_for_credit_until(get_loop().get_time() + kCreditTimeout)) {
-    if (largest_use != SpaceUse::kRelease || get_loop().get_time() < next_uncredited_release_time_)
+    const bool is_release = largest_use == SpaceUse::kRelease;
+    const bool is_refusal = largest_use == SpaceUse::kNewData && has_shortage();
+    TimePoint& next_time =
+        is_release ? next_uncredited_release_time_ : next_uncredited_refusal_time_;
+    if (!(is_release || is_refusal) || get_loop().get_time() < next_time)
       co_return make_rate_error(limit);
-    next_uncredited_release_time_ = get_loop().get_time() + kUncreditedReleaseInterval;
+    next_time = get_loop().get_time() + kUncreditedRequestInterval;
   }
   const bool may_need_margin =
       largest_use == SpaceUse::kGrowth || !snapshot_state_.snapshots.empty();

@@ -68,6 +68,7 @@ class SpaceAdmission {
   TimePoint change_time_ = TimePoint::min();
   TimePoint activity_start_time_;
   TimePoint next_uncredited_release_time_ = TimePoint::min();
+  TimePoint next_uncredited_refusal_time_ = TimePoint::min();
 };
 
 }  // namespace reelfs::metadata

@@ -17,15 +17,6 @@ add_reelfs_test(simulation_test SOURCES scenario_test.cpp DEPENDS reelfs_simulat
 if(NOT REELFS_SANITIZERS)
   add_reelfs_test(planted_bug_test CORES_PER_CASE 2 SOURCES planted_bug_test.cpp
     DEPENDS reelfs_simulation)
-  # Random seeds that fail with the message of an open bug. A change of the schedule needs new
-  # ones. See journal/reviews/seeds-of-0.5.0.md.
-  function(add_failing_seed name seed expected_message)
-    add_test(NAME KnownIssue${name} COMMAND reelfs_simulate --seed ${seed} --seed-count 1)
-    set_tests_properties(KnownIssue${name} PROPERTIES PASS_REGULAR_EXPRESSION ${expected_message})
-  endfunction()
-  add_failing_seed(WritesToSmallDisksFinish 3289 "writes to small disks are blocked")
-  add_failing_seed(WritesLeaveSpaceOnSmallDisks 1771 "writes exhausted a disk")
-  add_failing_seed(ChangesContinueBesideOneFullDisk 3800 "pending for 1[45][0-9]+ ms without an outage")
 endif()
 add_test(NAME ${test_name_prefix}simulation_seeds COMMAND reelfs_simulate --seed 1 --seed-count 24)
 

@@ -14,5 +14,5 @@ The rate below the margin is 1/256 of the usable space per second, even for rewr
 With other schedules the run [exhausted a disk](full-voter-exhausts-its-disk.md), which is fixed, or passed. It blocks only if a small disk is at its margin when the cluster becomes full.
 A higher rate for rewrites would have to spend half of that disk's 1.7 MiB within one flush, and the compaction needs the other half, so the fix is a row for each large attribute.
 
-**Tests.** That seed no longer fails. `KnownIssueWritesToSmallDisksFinish` runs seed 3289, and accepts this failure and no other. The searches for planted bugs omit the phase, as they did before it existed,
+**Tests.** That seed no longer fails. `KnownIssueWritesToSmallDisksFinish` then ran seed 3289, so any change of the message order could make it fail. It is now a scripted case of `MinimumWriteRateTest`, which shrinks a disk below its margin, as are the two other expected failures that were seeds. The searches for planted bugs omit the phase, as they did before it existed,
 because its failure ends a search early. Ordinary seeds keep it. Remove `may_fill_small_disks` with the fix.
