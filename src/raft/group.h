@@ -46,6 +46,8 @@ class Group {
   virtual Status transfer_leadership(std::optional<NodeId> node) = 0;
   // True if this replica leads, and a voter with a healthy disk could replace it.
   [[nodiscard]] virtual bool has_healthy_successor() const = 0;
+  // True if most of the voters that this replica hears cannot send requests to its lane.
+  [[nodiscard]] virtual bool is_unreachable_for_calls() const = 0;
   // Ends the current leadership within a few ticks, even without a successor.
   virtual void abandon_leadership() = 0;
   // Makes this replica the only voter and verifies it; the group then grows back to the target

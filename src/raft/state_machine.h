@@ -68,7 +68,8 @@ class StateMachine {
 
   // The image's index is at least get_durable_index() at the call, and at most the last applied.
   virtual Task<Result<std::unique_ptr<SnapshotReader>>> open_snapshot() = 0;
-  virtual Task<Result<std::unique_ptr<SnapshotWriter>>> begin_snapshot() = 0;
+  // `is_voter` is true if a quorum may need this replica.
+  virtual Task<Result<std::unique_ptr<SnapshotWriter>>> begin_snapshot(bool is_voter) = 0;
   // Returns the argument of the last commit_snapshot, also after a restart. Raft reads it on
   // opening, to finish an installation that a crash interrupted before the log was reset.
   [[nodiscard]] virtual std::optional<SnapshotMetadata> get_installed_snapshot() const = 0;

@@ -37,7 +37,7 @@ void WriteLimiter::record_replicas(std::span<const controller::ReplicaStatus> re
 
 void WriteLimiter::record_space(const raft::SpaceMeasurement& space, TimePoint now) {
   // The output of a compaction fits without the reserve.
-  const uint64_t margin_bytes = space.reserve_bytes + space.low_space_bytes / 2;
+  const uint64_t margin_bytes = space.reserve_bytes + space.get_margin_bytes();
   if (space.usable_bytes >= margin_bytes) above_margin_time_ = now;
   recovery_margin_bytes_ = space.low_space_bytes / kRecoveryMarginDivisor;
   own_limit_ = {};

@@ -21,13 +21,15 @@ LaneContext::LaneContext(NodeStorage& storage, LaneIndex lane)
   write_back_bytes_ = std::max<size_t>(sizes.write_back_bytes / storage.options_.lane_count, 1);
 }
 
-bool LaneContext::try_reserve_transfer_bytes(uint64_t byte_count, bool has_low_space_permit) {
+bool LaneContext::try_reserve_transfer_bytes(uint64_t byte_count, bool has_low_space_permit,
+                                             bool is_voter) {
   if (is_low_on_space() && !has_low_space_permit) return false;
   // The measurement is read last, so it includes the rows of every released reservation.
   const uint64_t reserved_bytes = storage_.reserved_transfer_bytes_ += byte_count;
   const raft::SpaceMeasurement space = storage_.get_space();
-  const uint64_t minimum_bytes =
-      has_low_space_permit ? space.get_out_of_space_bytes() : space.low_space_bytes;
+  uint64_t minimum_bytes = space.low_space_bytes;
+  if (has_low_space_permit)
+    minimum_bytes = is_voter ? space.get_out_of_space_bytes() : space.get_margin_bytes();
   if (space.usable_bytes >= space.reserve_bytes + minimum_bytes + reserved_bytes) return true;
   release_transfer_bytes(byte_count);
   return false;

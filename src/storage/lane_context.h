@@ -33,8 +33,9 @@ class LaneContext {
     storage_.is_permit_holder_blocked_ = is_blocked;
   }
   // Reserves disk space for received rows, which no measurement includes before their flush. Fails
-  // if the node's reservations would make it low on space, or with the permit, out of space.
-  bool try_reserve_transfer_bytes(uint64_t byte_count, bool has_low_space_permit);
+  // if the node's reservations would make it low on space, or with the permit, take its margin.
+  // With the permit, a voter may continue until the node is out of space.
+  bool try_reserve_transfer_bytes(uint64_t byte_count, bool has_low_space_permit, bool is_voter);
   void release_transfer_bytes(uint64_t byte_count) {
     storage_.reserved_transfer_bytes_ -= byte_count;
   }

@@ -46,8 +46,8 @@ class Replica final : public raft::StateMachine {
   void on_commit(LogIndex index) override;
   void on_leadership_lost() override;
   Task<Result<std::unique_ptr<raft::SnapshotReader>>> open_snapshot() override;
-  Task<Result<std::unique_ptr<raft::SnapshotWriter>>> begin_snapshot() override {
-    return store_.begin_snapshot();
+  Task<Result<std::unique_ptr<raft::SnapshotWriter>>> begin_snapshot(bool is_voter) override {
+    return store_.begin_snapshot(is_voter);
   }
   [[nodiscard]] std::optional<raft::SnapshotMetadata> get_installed_snapshot() const override {
     return store_.get_state().installed_snapshot;

@@ -8,7 +8,7 @@ namespace reelfs::storage {
 // Writes the chunks of a snapshot to the unused slot.
 class ShardStore::SnapshotReceiver final : public raft::SnapshotWriter {
  public:
-  explicit SnapshotReceiver(ShardStore& owner) : owner_(owner) {}
+  SnapshotReceiver(ShardStore& owner, bool is_voter) : owner_(owner), is_voter_(is_voter) {}
   SnapshotReceiver(const SnapshotReceiver&) = delete;
   SnapshotReceiver& operator=(const SnapshotReceiver&) = delete;
   ~SnapshotReceiver() override {
@@ -50,7 +50,7 @@ class ShardStore::SnapshotReceiver final : public raft::SnapshotWriter {
   Task<bool> reserve_space(uint64_t byte_count) {
     LaneContext& lane = owner_.lane_;
     const TimePoint deadline = get_loop().get_time() + kSpaceTimeout;
-    while (!lane.try_reserve_transfer_bytes(byte_count, has_low_space_permit_)) {
+    while (!lane.try_reserve_transfer_bytes(byte_count, has_low_space_permit_, is_voter_)) {
       reserved_bytes_ += lane.take_disowned_transfer_bytes();
       if (reserved_bytes_ > 0) {
         co_await lane.flush_store();
@@ -65,7 +65,7 @@ class ShardStore::SnapshotReceiver final : public raft::SnapshotWriter {
       record_coverage("storage.snapshot_lacks_space");
       // The reservations of other snapshots may count rows that the measurement includes too.
       const bool is_measurement_exact = !lane.has_reserved_transfer_bytes();
-      if (has_low_space_permit_) lane.set_permit_holder_blocked(is_measurement_exact);
+      if (has_low_space_permit_ && is_voter_) lane.set_permit_holder_blocked(is_measurement_exact);
       const bool should_yield_space =
           has_written_rows_ && !has_low_space_permit_ && is_measurement_exact;
       if (should_yield_space || get_loop().get_time() >= deadline) co_return false;
@@ -77,6 +77,7 @@ class ShardStore::SnapshotReceiver final : public raft::SnapshotWriter {
   }
 
   ShardStore& owner_;
+  bool is_voter_;
   uint64_t reserved_bytes_ = 0;
   bool has_written_rows_ = false;
   bool has_low_space_permit_ = false;
@@ -129,11 +130,11 @@ Future<ShardImage> ShardStore::capture_image() {
   return seal_active_table(/*captures_image=*/true);
 }
 
-Task<Result<std::unique_ptr<raft::SnapshotWriter>>> ShardStore::begin_snapshot() {
+Task<Result<std::unique_ptr<raft::SnapshotWriter>>> ShardStore::begin_snapshot(bool is_voter) {
   // Stores the shard's state, by which a later process finds the rows of an interrupted snapshot.
   co_await seal_active_table().get_value();
   CO_RETURN_IF_ERROR(co_await erase_unused_slot());
-  co_return std::make_unique<SnapshotReceiver>(*this);
+  co_return std::make_unique<SnapshotReceiver>(*this, is_voter);
 }
 
 void ShardStore::schedule_write_back() {

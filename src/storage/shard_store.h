@@ -37,7 +37,7 @@ class ShardStore {
   // Captures the rows as they are at the call.
   Future<ShardImage> capture_image();
   // See raft::StateMachine::begin_snapshot.
-  Task<Result<std::unique_ptr<raft::SnapshotWriter>>> begin_snapshot();
+  Task<Result<std::unique_ptr<raft::SnapshotWriter>>> begin_snapshot(bool is_voter);
 
  private:
   class SnapshotReceiver;

@@ -38,7 +38,7 @@ bool admit_message(const Message& message, const LogState& state, ReplicaContext
   // A quorum may need a voter, which therefore may use the reserve. Entries are stored twice, in
   // the log and as rows.
   const bool lacks_space = !state.get_configuration().has_voter(context.self) &&
-                           2 * byte_count > context.log.get_space().get_bytes_until_out_of_space();
+                           2 * byte_count > context.log.get_space().get_bytes_above_margin();
   if (lacks_space || get_loop().get_time() < context.log.get_catch_up_resume_time()) {
     record_coverage("raft.catch_up_paced");
     return false;
@@ -102,9 +102,8 @@ void Replica::advance_tick(DiskCondition disk_condition, bool has_recent_delay) 
   blocked_apply_ticks_ = is_blocked ? blocked_apply_ticks_ + 1 : 0;
   update_apply_backlog();
   observe_log_backlog();
-  leadership_policy_.set_partly_connected(
-      context_.is_partly_connected ||
-      context_.peers.is_unreachable_for_calls(core_.get_log().get_configuration().voters));
+  leadership_policy_.set_partly_connected(context_.is_partly_connected ||
+                                          is_unreachable_for_calls());
   leadership_policy_.set_apply_backlog(has_apply_backlog_ && !is_leader());
   leadership_policy_.set_avoids_leadership(context_.is_demoted || state_machine_->is_divergent() ||
                                            log_backlog_ticks_ >= kLogBacklogTicks);
@@ -408,6 +407,10 @@ bool Replica::has_healthy_successor() const {
   const Leader* leader = core_.get_leader();
   return leader != nullptr &&
          std::ranges::any_of(leader->get_followers(), &Progress::can_succeed_leader);
+}
+
+bool Replica::is_unreachable_for_calls() const {
+  return context_.peers.is_unreachable_for_calls(core_.get_log().get_configuration().voters);
 }
 
 Status Replica::restart_empty(uint64_t recovery_epoch, std::vector<NodeId> target_nodes) {

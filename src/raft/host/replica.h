@@ -49,6 +49,7 @@ class Replica final : public Group {
   Status set_target_nodes(std::vector<NodeId> nodes) override;
   Status transfer_leadership(std::optional<NodeId> node) override;
   [[nodiscard]] bool has_healthy_successor() const override;
+  [[nodiscard]] bool is_unreachable_for_calls() const override;
   void abandon_leadership() override { leadership_policy_.abandon_leadership(); }
   Status force_recovery() override;
 

@@ -1,5 +1,7 @@
 #include "raft/host/snapshot_receiver.h"
 
+#include <algorithm>
+
 #include "raft/log/catch_up_limiter.h"
 #include "runtime/test_hooks.h"
 
@@ -51,7 +53,9 @@ Task<> SnapshotReceiver::run_step(SnapshotChunk chunk, Future<Status> result) {
 Task<Status> SnapshotReceiver::store_chunk(SnapshotChunk chunk) {
   if (chunk.sequence == 0) {
     writer_.reset();
-    CO_ASSIGN_OR_RETURN(writer_, co_await state_machine_.begin_snapshot());
+    const bool is_voter = std::ranges::count(chunk.metadata.configuration.voters,
+                                             chunk.recipient_disk, &Member::disk) > 0;
+    CO_ASSIGN_OR_RETURN(writer_, co_await state_machine_.begin_snapshot(is_voter));
   }
   if (!chunk.content) co_return co_await commit_snapshot(std::move(chunk.metadata));
   const auto get_start_time = [&] { return log_.get_catch_up_resume_time() + kEntryPriority; };

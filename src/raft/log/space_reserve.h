@@ -20,8 +20,10 @@ struct SpaceMeasurement {
 
   // See SpaceReserve::is_out_of_space.
   [[nodiscard]] uint64_t get_out_of_space_bytes() const { return low_space_bytes / 4; }
-  [[nodiscard]] uint64_t get_bytes_until_out_of_space() const {
-    return usable_bytes - std::min(usable_bytes, reserve_bytes + get_out_of_space_bytes());
+  // What compactions and deletions need beside the reserve.
+  [[nodiscard]] uint64_t get_margin_bytes() const { return low_space_bytes / 2; }
+  [[nodiscard]] uint64_t get_bytes_above_margin() const {
+    return usable_bytes - std::min(usable_bytes, reserve_bytes + get_margin_bytes());
   }
 };
 

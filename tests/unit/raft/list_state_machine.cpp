@@ -142,7 +142,7 @@ Task<Result<std::unique_ptr<SnapshotReader>>> ListStateMachine::open_snapshot() 
   co_return std::make_unique<ListReader>(state_.payloads, snapshot_chunk_delay_);
 }
 
-Task<Result<std::unique_ptr<SnapshotWriter>>> ListStateMachine::begin_snapshot() {
+Task<Result<std::unique_ptr<SnapshotWriter>>> ListStateMachine::begin_snapshot(bool /*is_voter*/) {
   co_await sleep_for(kListOperationDelay);
   co_return std::make_unique<ListWriter>(*this);
 }

@@ -61,7 +61,7 @@ class ListStateMachine final : public StateMachine {
   void on_commit(LogIndex index) override;
   void on_leadership_lost() override { proposals_.clear(); }
   Task<Result<std::unique_ptr<SnapshotReader>>> open_snapshot() override;
-  Task<Result<std::unique_ptr<SnapshotWriter>>> begin_snapshot() override;
+  Task<Result<std::unique_ptr<SnapshotWriter>>> begin_snapshot(bool is_voter) override;
   [[nodiscard]] std::optional<SnapshotMetadata> get_installed_snapshot() const override {
     return state_.installed_snapshot;
   }
