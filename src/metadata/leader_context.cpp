@@ -2,11 +2,16 @@
 
 namespace reelfs::metadata {
 
+Task<Status> LeaderContext::visit_table(Table table, std::function<void(storage::Row&)> visit_row) {
+  return leadership_->visit_rows(std::string(Key(table)), std::string(Key(table).get_prefix_end()),
+                                 std::move(visit_row));
+}
+
 Task<Result<std::vector<storage::Row>>> LeaderContext::scan_table(Table table) {
-  return leadership_->evaluate_step(
-      [table](storage::View& view) -> Result<std::vector<storage::Row>> {
-        return view.scan_rows(Key(table), Key(table).get_prefix_end(), kNoRowLimit);
-      });
+  std::vector<storage::Row> rows;
+  CO_RETURN_IF_ERROR(
+      co_await visit_table(table, [&](storage::Row& row) { rows.push_back(std::move(row)); }));
+  co_return rows;
 }
 
 void LeaderContext::set_snapshot_state(snapshot::SnapshotState state) {

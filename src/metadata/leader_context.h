@@ -1,11 +1,14 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <string_view>
 #include <type_traits>
 #include <utility>
 
 #include "metadata/inode_row.h"
 #include "metadata/options.h"
+#include "metadata/restarting_task.h"
 #include "metadata/session/expired_sessions.h"
 #include "metadata/snapshot/history.h"
 #include "metadata/space_admission.h"
@@ -40,13 +43,19 @@ class LeaderContext {
     co_return co_await leadership_->execute_step(std::move(body));
   }
 
-  // Returns every row of `table`, which is small by construction, without confirmation.
+  // Both read every row of `table` as Leadership::visit_rows does.
+  Task<Status> visit_table(Table table, std::function<void(storage::Row&)> visit_row);
   Task<Result<std::vector<storage::Row>>> scan_table(Table table);
 
   // Runs `task` until it ends or the replica steps down.
   template <typename T>
   void spawn_task(Task<T> task) {
     if (leadership_->is_active()) tasks_.spawn_task(std::move(task));
+  }
+  // Runs the task that `create_task` returns. If that fails while the replica leads, it logs the
+  // error under `name`, which is a literal, and runs a new one after a delay.
+  void spawn_restarting_task(std::string_view name, std::function<Task<Status>()> create_task) {
+    spawn_task(run_with_restarts(*leadership_, name, std::move(create_task)));
   }
 
   // See rpc::ClusterClock.

@@ -49,8 +49,9 @@ Task<Status> ShardLeader::recover_state() {
   CO_RETURN_IF_ERROR(co_await sessions_->recover_state());
   CO_RETURN_IF_ERROR(co_await nfs_->recover_state());
   CO_RETURN_IF_ERROR(co_await coordinator_->recover_state());
+  sessions_->start_expiry();
   spawn_task(partitions_->monitor_idle_partitions());
-  spawn_task(usage_->reporter.run_rounds());
+  spawn_restarting_task("usage report", [this] { return usage_->reporter.run_rounds(); });
   spawn_task(trash::run_expiry(*this, *this));
   co_return {};
 }

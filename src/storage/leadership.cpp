@@ -27,6 +27,15 @@ bool Leadership::has_healthy_successor() const {
   return is_active() && group_->has_healthy_successor();
 }
 
+bool Leadership::is_unreachable_for_calls() const {
+  return is_active() && group_->is_unreachable_for_calls();
+}
+
+bool Leadership::has_pending_steps(const StepWatermark& watermark) const {
+  return commit_index_ < watermark.proposed_index ||
+         (!pending_loads_.empty() && pending_loads_.front().number <= watermark.load_count);
+}
+
 raft::GroupStatus Leadership::get_group_status() const { return group_->get_status(); }
 
 Task<Status> Leadership::confirm_step(StepReceipt receipt) {
@@ -41,6 +50,24 @@ Task<Status> Leadership::confirm_step(StepReceipt receipt) {
   }
   if (receipt.index > commit_index_) co_return make_inactive_error();
   co_return Status();
+}
+
+Task<Status> Leadership::visit_rows(std::string begin, std::string end,
+                                    std::function<void(Row&)> visit_row) {
+  // A cache miss restarts the step, and the reader loads this many rows at once.
+  constexpr size_t kPageRowCount = 1024;
+  const std::shared_ptr<Leadership> self = shared_from_this();
+  const auto scan_page = [&](View& view) -> Result<std::vector<Row>> {
+    return view.scan_rows(begin, end, kPageRowCount);
+  };
+  while (true) {
+    CO_ASSIGN_OR_RETURN(std::vector<Row> rows, co_await evaluate_step(scan_page));
+    if (!rows.empty()) begin = get_successor_key(rows.back().key);
+    for (Row& row : rows) visit_row(row);
+    if (rows.size() < kPageRowCount) co_return Status();
+    // A step on cached rows does not return to the event loop.
+    co_await sleep_for(Duration());
+  }
 }
 
 Task<Status> Leadership::wait_for_all_voters() {
@@ -98,7 +125,8 @@ Status Leadership::finish_step(bool keeps_writes, StepReceipt* receipt) {
     Bytes payload = view_.encode_writes();
     if (payload.size() <= raft::kMaximumPayloadSize) {
       proposed_bytes_ += payload.size();
-      outcome = {group_->propose_entry(std::move(payload)), true};
+      proposed_index_ = group_->propose_entry(std::move(payload));
+      outcome = {proposed_index_, true};
       if (step_observer_ != nullptr) step_observer_->record_proposal(view_);
       view_.move_writes_to_cache(outcome.index);
     } else {
@@ -128,6 +156,9 @@ Task<Status> Leadership::wait_for_admission() {
 Task<Status> Leadership::load_missed_rows(AppliedRowReader& reader) {
   record_coverage("storage.step_restarted");
   LaneContext& lane = *lane_;
+  PendingLoad load;
+  load.number = ++load_count_;
+  pending_loads_.push_back(load);
   const Status status = co_await reader.load_missed_rows(lane.get_reader_pool());
   if (status) co_return Status();
   lane.report_store_failure(status.error());

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <type_traits>
@@ -32,6 +34,12 @@ struct StepReceipt {
   bool has_writes = false;
 };
 
+// Identifies the work that the steps of a leadership had started at one instant.
+struct StepWatermark {
+  LogIndex proposed_index;
+  uint64_t load_count = 0;
+};
+
 // The right to read and write one shard during one term. It is created when the replica has become
 // leader and applied all entries of earlier terms, and is held through std::shared_ptr. The leader
 // evaluates each operation and replicates the resulting row writes; followers only store them.
@@ -50,6 +58,11 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   // True while the disk is so full that operations which add data must be refused.
   [[nodiscard]] bool is_low_on_space() const;
   [[nodiscard]] bool has_healthy_successor() const;
+  // See raft::Group::is_unreachable_for_calls.
+  [[nodiscard]] bool is_unreachable_for_calls() const;
+  [[nodiscard]] StepWatermark get_step_watermark() const { return {proposed_index_, load_count_}; }
+  // True while a commit or a disk read that had started at `watermark` is unfinished.
+  [[nodiscard]] bool has_pending_steps(const StepWatermark& watermark) const;
   // The size of all entries that the steps of this leadership have proposed.
   [[nodiscard]] uint64_t get_proposed_bytes() const { return proposed_bytes_; }
   // Requires is_active(), which holds in the body of a step.
@@ -76,8 +89,16 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   template <typename Body>
   Task<std::invoke_result_t<Body&, View&>> execute_step(Body body);
 
+  // Calls `visit_row` for the rows from `begin` to before `end`, in key order and without
+  // confirmation. Each page is a step of its own, so the rows are no atomic snapshot.
+  Task<Status> visit_rows(std::string begin, std::string end, std::function<void(Row&)> visit_row);
+
  private:
   friend class Replica;
+
+  struct PendingLoad : boost::intrusive::list_base_hook<AutoUnlink> {
+    uint64_t number = 0;
+  };
 
   struct CommitWaiter : boost::intrusive::set_base_hook<AutoUnlink> {
     bool operator<(const CommitWaiter& other) const { return index < other.index; }
@@ -113,7 +134,11 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   ShardId shard_;
   Term term_;
   LogIndex commit_index_;
+  LogIndex proposed_index_;
   uint64_t proposed_bytes_ = 0;
+  uint64_t load_count_ = 0;
+  // The calls of load_missed_rows that are in progress, oldest first.
+  boost::intrusive::list<PendingLoad, boost::intrusive::constant_time_size<false>> pending_loads_;
   std::optional<NodeId> successor_hint_;
   RowCache cache_;
   View view_{cache_};

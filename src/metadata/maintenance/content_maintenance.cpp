@@ -59,6 +59,7 @@ Task<Status> ContentMaintenance::run_erasures() {
   const auto list_erasures = [&](storage::View& view) -> Result<std::vector<storage::Row>> {
     return view.scan_rows(table, table.get_prefix_end(), kConcurrentErasureCount);
   };
+  has_erasures_ = true;
   while (true) {
     while (!has_erasures_) co_await erasure_waiter_.wait();
     has_erasures_ = false;

@@ -15,6 +15,7 @@ constexpr int kFirstAuditDivisor = 10;
 
 Task<Status> ReleaseAuditor::run_audits() {
   const Duration period = leader_.get_options().files.release_audit_period;
+  is_audit_due_ = true;
   co_await sleep_for(period / kFirstAuditDivisor);
   while (true) {
     if (std::exchange(is_audit_due_, false)) CO_RETURN_IF_ERROR(co_await audit_rows());

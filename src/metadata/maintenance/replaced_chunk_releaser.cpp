@@ -33,6 +33,8 @@ bool ReplacedChunkReleaser::can_retain_chunks(InodeId inode, uint64_t allocated_
 }
 
 Task<Status> ReplacedChunkReleaser::run_scans() {
+  retained_bytes_.clear();
+  is_scan_due_ = true;
   CO_RETURN_IF_ERROR(co_await load_retained_bytes());
   while (true) {
     while (!std::exchange(is_scan_due_, false)) co_await scan_waiter_.wait();

@@ -12,7 +12,7 @@ Task<Status> LeaderState::recover_state() {
   CO_RETURN_IF_ERROR(co_await opens_.load_indexes());
   CO_RETURN_IF_ERROR(co_await reclaims_.load_index());
   CO_RETURN_IF_ERROR(co_await pending_mutations_.load_mutations());
-  leader_.spawn_task(run_purges());
+  leader_.spawn_restarting_task("purge of NFS clients", [this] { return run_purges(); });
   leader_.spawn_task(pending_mutations_.run_timeouts());
   co_return Status();
 }

@@ -20,13 +20,13 @@ Key make_reservation_key(InodeId inode, uint32_t number) {
 }  // namespace
 
 Task<Status> OpenTable::load_indexes() {
-  CO_ASSIGN_OR_RETURN(auto rows, co_await leader_.scan_table(Table::kNfsFileStates));
-  for (const storage::Row& row : rows) {
+  const auto load_hold = [this](const storage::Row& row) {
     const SessionId client(Key::parse_integer(row.key, 1));
-    holds_.emplace(InodeId(Key::parse_integer(row.key, 0)), client);
+    holds_.emplace_hint(holds_.end(), InodeId(Key::parse_integer(row.key, 0)), client);
     ++file_counts_[client];
-  }
-  CO_ASSIGN_OR_RETURN(rows, co_await leader_.scan_table(Table::kNfsReservation));
+  };
+  CO_RETURN_IF_ERROR(co_await leader_.visit_table(Table::kNfsFileStates, load_hold));
+  CO_ASSIGN_OR_RETURN(const auto rows, co_await leader_.scan_table(Table::kNfsReservation));
   for (const storage::Row& row : rows) {
     reservations_[{InodeId(Key::parse_integer(row.key, 0)), Key::parse_integer(row.key, 1)}] =
         storage::decode_row<SessionId>(row.value);

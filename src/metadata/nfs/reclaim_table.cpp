@@ -17,14 +17,12 @@ Key make_reclaim_key(BootId boot, InodeId inode) {
 }  // namespace
 
 Task<Status> ReclaimTable::load_index() {
-  CO_ASSIGN_OR_RETURN(const auto rows, co_await leader_.scan_table(Table::kNfsReclaimableOpen));
-  for (const storage::Row& row : rows) {
+  return leader_.visit_table(Table::kNfsReclaimableOpen, [this](const storage::Row& row) {
     Boot& boot = boots_[BootId(Key::parse_integer(row.key, 0))];
     boot.end_time = std::max(boot.end_time, storage::decode_row<WallTime>(row.value));
     boot.inodes.emplace(Key::parse_integer(row.key, 1));
-  }
-  row_count_ = rows.size();
-  co_return Status();
+    ++row_count_;
+  });
 }
 
 void ReclaimTable::add_inode(storage::View& view, BootId boot, InodeId inode) {

@@ -19,6 +19,8 @@ class LeaderState {
         reclaimer_(leader, files.get_maintenance()) {}
 
   Task<Status> recover_state();
+  // Called when the leader begins to serve requests, and so keep-alives.
+  void start_expiry();
 
   SessionRegistry& get_registry() { return registry_; }
   ExpiryBroadcaster& get_broadcaster() { return broadcaster_; }
@@ -27,6 +29,8 @@ class LeaderState {
   OrphanReclaimer& get_reclaimer() { return reclaimer_; }
 
  private:
+  [[nodiscard]] bool is_home_shard() const;
+
   LeaderContext& leader_;
   SessionRegistry registry_;
   ExpiryBroadcaster broadcaster_;

@@ -10,8 +10,9 @@ namespace reelfs::metadata::session {
 // See journal/design/sessions.md for the reasons behind the defaults.
 struct Options {
   Duration keep_alive_interval = 3s;
-  // Measured from the last keep-alive, in time during which the home shard had a quorum. It exceeds
-  // the promised 60 s by the keep-alive interval and by the delay of a keep-alive in a failover.
+  // Measured from the last keep-alive, in time during which the home shard could serve one. It
+  // exceeds the promised 60 s by the keep-alive interval and by the delay of a keep-alive in a
+  // failover.
   Duration expiry_timeout = 70s;
   // The same for an NFS client, which is silent for up to 20 s while it is idle, and waits for up
   // to 30 s between attempts to reconnect.

@@ -61,6 +61,7 @@ bool is_space_needed(LeaderContext& leader) {
 }  // namespace
 
 Task<Status> OrphanReclaimer::run_cycles() {
+  has_new_orphans_ = true;
   CO_ASSIGN_OR_RETURN(ReclamationCycle inherited_cycle, co_await cycle_log_.load_cycle());
   // The inodes that earlier leaders retained are unknown, but their holds are logged, and every
   // answer of a home shard includes those. No session has the id 0, so it answers at once.

@@ -27,6 +27,7 @@ Task<Result<ReclamationCycle>> ReclamationCycleLog::load_cycle() {
   ReclamationCycle cycle;
   CO_ASSIGN_OR_RETURN(const auto pages, co_await leader_.scan_table(Table::kOrphanPage));
   page_count_ = pages.size();
+  stored_orphan_count_ = 0;
   if (pages.empty()) co_return cycle;
   CO_ASSIGN_OR_RETURN(const auto rows, co_await leader_.scan_table(Table::kReclamationCycle));
   if (rows.empty()) co_return cycle;

@@ -101,6 +101,7 @@ Task<Status> SessionFence::run_purges() {
     sessions.resize(std::min(sessions.size(), kPurgedIntervalsPerCommit));
     return sessions;
   };
+  has_unpurged_sessions_ = true;
   while (true) {
     while (!has_unpurged_sessions_) co_await purge_waiter_.wait();
     has_unpurged_sessions_ = false;

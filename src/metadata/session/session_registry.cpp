@@ -29,15 +29,14 @@ Task<Status> SessionRegistry::load_sessions() {
         return view.get_row<uint64_t>(Key(Table::kSessionCounter)).value_or(0);
       }));
   if (issued_count_ == 0) co_return Status();
-  CO_ASSIGN_OR_RETURN(const auto rows, co_await leader_.scan_table(Table::kSession));
-  for (const storage::Row& row : rows) {
-    sessions_[SessionId(Key::parse_integer(row.key, 0))].row =
-        storage::decode_row<SessionRow>(row.value);
-  }
-  for (const auto& [id, session] : sessions_) {
+  const auto load_session = [this](const storage::Row& row) {
+    const SessionId id(Key::parse_integer(row.key, 0));
+    LiveSession& session = sessions_[id];
+    session.row = storage::decode_row<SessionRow>(row.value);
     if (session.row.creation_id != 0) sessions_by_creation_id_[session.row.creation_id] = id;
     if (ClientUsage* usage = get_client_usage(session.row.credential)) ++usage->session_count;
-  }
+  };
+  CO_RETURN_IF_ERROR(co_await leader_.visit_table(Table::kSession, load_session));
   if (sessions_.size() < issued_count_) ++expiry_version_;
   co_return co_await load_idle_times();
 }
@@ -321,12 +320,25 @@ void SessionRegistry::advance_settled_round() {
   }
 }
 
+// A keep-alive can wait for a connection, the admission of its step, a disk read, a commit and a
+// read round. A tick waits for the same.
+Task<Status> SessionRegistry::wait_for_served_tick() {
+  storage::Leadership& leadership = leader_.get_leadership();
+  const storage::StepWatermark watermark = leadership.get_step_watermark();
+  while (true) {
+    co_await sleep_for(leader_.get_options().sessions.tick_interval);
+    CO_RETURN_IF_ERROR(co_await leadership.execute_step([](storage::View&) { return Status(); }));
+    if (!leadership.has_pending_steps(watermark) && !leadership.is_unreachable_for_calls())
+      co_return Status();
+    record_coverage("session.expiry_clock_stopped");
+  }
+}
+
 Task<Status> SessionRegistry::run_expiry() {
   const Options& options = leader_.get_options().sessions;
   while (true) {
     while (sessions_.empty()) co_await first_session_waiter_.wait();
-    co_await sleep_for(options.tick_interval);
-    CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step({}));
+    CO_RETURN_IF_ERROR(co_await wait_for_served_tick());
     expiry_clock_ += options.tick_interval;
     advance_settled_round();
     std::vector<SessionId> timed_out;

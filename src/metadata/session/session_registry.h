@@ -106,6 +106,7 @@ class SessionRegistry {
   Task<Status> store_idle_times();
   // A session with a revoked credential has no time left.
   [[nodiscard]] bool has_timed_out(const LiveSession& session) const;
+  Task<Status> wait_for_served_tick();
   void advance_settled_round();
   [[nodiscard]] std::optional<CollectedReports> find_reports(
       const CollectReportsRequest& request) const;
@@ -122,9 +123,9 @@ class SessionRegistry {
   uint64_t issued_count_ = 0;
   uint64_t expiry_version_ = 0;
   IdleSessionLog idle_log_{leader_};
-  // Starts at 0 in each term. Advances by one tick interval at a time, and only after a quorum has
-  // confirmed the leadership. A pause of the process or of the quorum therefore counts as at most
-  // one interval.
+  // Starts at 0 in each term. Advances by one tick interval at a time, and only while the leader
+  // can serve keep-alives. A pause of the process, of the quorum or of the commits therefore counts
+  // as at most two intervals.
   Duration expiry_clock_{};
   // The term is in the high bits, so every round exceeds those of earlier leaders, except that the
   // rounds wrap at every 16th forced recovery.

@@ -31,7 +31,7 @@ Task<Status> SnapshotManager::recover_state() {
         view.get_row<SnapshotState>(Key(Table::kSnapshotState)).value_or(SnapshotState()));
     return Status();
   }));
-  leader_.spawn_task(run_removals());
+  leader_.spawn_restarting_task("removal of snapshots", [this] { return run_removals(); });
   co_return Status();
 }
 

@@ -106,6 +106,41 @@ CO_TEST_F(LeadershipTest, ErasingReinsertedRowRemovesStoredRow) {
   co_await execute([](View& view) { EXPECT_EQ(view.get_value("key"), std::nullopt); });
 }
 
+CO_TEST_F(LeadershipTest, VisitOfUncachedRowsLoadsOnePageAtATime) {
+  constexpr int kRowCount = 5000;
+  co_await execute([](View& view) {
+    for (int index = 0; index < kRowCount; ++index)
+      view.put_row(fmt::format("{:04}", index), index);
+  });
+  co_await wait_for_write_back();
+  force_path("storage.block_cache_miss");
+  int row_count = 0;
+  std::map<uint64_t, int> row_counts_by_load;
+  CO_ASSERT_OK(co_await leadership_->visit_rows("0", "9", [&](const Row& row) {
+    EXPECT_EQ(decode_row<int>(row.value), row_count++);
+    ++row_counts_by_load[leadership_->get_step_watermark().load_count];
+  }));
+  EXPECT_EQ(row_count, kRowCount);
+  for (const auto& [load_count, page_row_count] : row_counts_by_load)
+    EXPECT_LE(page_row_count, 1024);
+}
+
+CO_TEST_F(LeadershipTest, WatermarkCoversEarlierCommitsAndLoads) {
+  const StepReceipt receipt = co_await evaluate([](View& view) { view.put_row("a", 1); });
+  const StepWatermark write_watermark = leadership_->get_step_watermark();
+  EXPECT_TRUE(leadership_->has_pending_steps(write_watermark));
+  CO_ASSERT_OK(co_await leadership_->confirm_step(receipt));
+
+  force_path("storage.block_cache_miss");
+  TaskScope reads;
+  reads.spawn_task(evaluate([](View& view) { view.get_value("b"); }));
+  const StepWatermark read_watermark = leadership_->get_step_watermark();
+  EXPECT_FALSE(leadership_->has_pending_steps(write_watermark));
+  EXPECT_TRUE(leadership_->has_pending_steps(read_watermark));
+  while (!reads.is_empty()) co_await sleep_for(1ms);
+  EXPECT_FALSE(leadership_->has_pending_steps(read_watermark));
+}
+
 CO_TEST_F(LeadershipTest, StepFinishesWhenEveryReadMisses) {
   constexpr int kRowCount = 50;
   force_path("storage.evict_row_cache");
