@@ -62,6 +62,8 @@ class Compound {
   [[nodiscard]] const std::string& get_peer_address() const { return peer_.address; }
   [[nodiscard]] uint32_t get_minor_version() const { return call_.minor_version; }
   [[nodiscard]] ConnectionId get_connection() const { return connection_; }
+  // Includes a pause of the lane during which the request waited in its socket.
+  [[nodiscard]] Duration get_age() const { return get_loop().get_time() - arrival_time_; }
   // An operation appends its result. If it fails, that is discarded, except for a LockConflict.
   [[nodiscard]] XdrEncoder& get_output() { return output_; }
   // Returns `part` of the call's record without a copy.

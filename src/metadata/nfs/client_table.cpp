@@ -80,6 +80,21 @@ std::optional<BootId> ClientTable::find_boot(SessionId id) const {
                          fmt::format("{} {} {}", row.owner[0], row.owner[1], row.verifier)));
 }
 
+std::vector<SessionId> ClientTable::list_other_boots(SessionId id) const {
+  const auto client = clients_.find(id);
+  if (client == clients_.end()) return {};
+  const ClientRow& row = client->second.row;
+  std::vector<SessionId> boots;
+  for (auto [entry, end] = clients_by_owner_.equal_range(row.owner); entry != end; ++entry) {
+    const ClientRow& other = clients_.at(entry->second).row;
+    if (other.verifier != row.verifier && !other.sessions.empty() &&
+        may_be_same_host(other.host, row.host)) {
+      boots.push_back(entry->second);
+    }
+  }
+  return boots;
+}
+
 ClientTable::Client* ClientTable::find_client(storage::View& view, SessionId id) {
   const auto position = clients_.find(id);
   if (position == clients_.end()) return nullptr;
@@ -106,17 +121,20 @@ std::optional<SessionId> ClientTable::find_by_owner(
 }
 
 // Cloned machines have the same owner, and behind a proxy also the same address. One that has
-// renewed its lease after the EXCHANGE_ID of `id` is not an earlier boot of that.
+// renewed its lease after the EXCHANGE_ID of `id` is not an earlier boot of that. A client without
+// opens blocks nobody, so it is left to expire: if its machine were running, that would repeat its
+// unanswered requests under the ids of a new client.
 Result<std::optional<SessionId>> ClientTable::find_previous_boot(storage::View& view,
                                                                  SessionId id) {
   const ClientRow& row = clients_.at(id).row;
   const Duration age = registry_.find_idle_time(id).value_or(Duration());
-  const auto is_silent = [&](SessionId other_id, const ClientRow& other) {
+  const auto is_silent_holder = [&](SessionId other_id, const ClientRow& other) {
     return other.last_created_session && may_be_same_host(other.host, row.host) &&
+           opens_.has_opens(other_id) &&
            registry_.find_idle_time(other_id).value_or(age) + kRenewalAllowance >= age;
   };
   const auto may_use_opens = [&](SessionId other_id, const ClientRow& other) {
-    return is_silent(other_id, other) && opens_.has_opens(other_id) &&
+    return is_silent_holder(other_id, other) &&
            registry_.find_idle_time(other_id).value_or(kPreviousBootTimeout) + kRenewalAllowance <
                kPreviousBootTimeout;
   };
@@ -124,7 +142,7 @@ Result<std::optional<SessionId>> ClientTable::find_previous_boot(storage::View& 
     clients_.at(id).has_waited_for_previous_boot = true;
     return make_error(NfsStatus::kDelay);
   }
-  return find_by_owner(view, row.owner, is_silent);
+  return find_by_owner(view, row.owner, is_silent_holder);
 }
 
 bool ClientTable::has_state(SessionId id) const {

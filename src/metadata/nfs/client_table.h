@@ -47,6 +47,8 @@ class ClientTable {
   [[nodiscard]] bool has_ended_client(const ClientOwner& owner) const;
   // Also finds an ended client until its record is purged.
   [[nodiscard]] std::optional<BootId> find_boot(SessionId id) const;
+  // Returns the clients with sessions that may be earlier boots of the machine of `id`.
+  [[nodiscard]] std::vector<SessionId> list_other_boots(SessionId id) const;
 
   Task<Result<ExchangeIdResponse>> handle_request(ExchangeIdRequest request);
   Task<Result<SessionRecord>> handle_request(CreateNfsSessionRequest request);

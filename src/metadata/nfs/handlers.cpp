@@ -46,8 +46,8 @@ Task<Result<Bytes>> record_first_result(ShardLeader& leader, PinResultRequest re
 }  // namespace
 
 void register_handlers(MetadataService& service) {
-  register_table_handlers<&LeaderState::get_clients, CreateNfsSessionRequest, LoadSessionRequest,
-                          RenewSessionsRequest, CheckpointSlotRequest, UpdateCallbackStateRequest,
+  register_table_handlers<&LeaderState::get_clients, LoadSessionRequest, RenewSessionsRequest,
+                          CheckpointSlotRequest, UpdateCallbackStateRequest,
                           DestroyNfsSessionRequest, DestroyClientRequest, CheckReclaimRequest>(
       service);
   register_table_handlers<
@@ -55,8 +55,8 @@ void register_handlers(MetadataService& service) {
       CheckShareRequest, ResolveShareCheckRequest, ReleaseShareRequest, DowngradeOpenRequest,
       CloseOpenRequest, CheckStatesRequest, PrepareLockRequest, RecordLockRequest, UndoLockRequest,
       FreeStateRequest, FindHeldInodesRequest, HasOpenRequest, ListOpensRequest>(service);
-  register_table_handlers<&LeaderState::get_pending_mutations, AttachConnectionRequest,
-                          AnnounceMutationRequest>(service);
+  register_table_handlers<&LeaderState::get_pending_mutations, CreateNfsSessionRequest,
+                          AttachConnectionRequest, AnnounceMutationRequest>(service);
   service.register_handler(&call_leader_state<ExchangeIdRequest>);
   service.register_handler(&call_leader_state<CompleteReclaimRequest>);
   service.register_handler(&read_remover);

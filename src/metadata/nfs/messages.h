@@ -83,8 +83,8 @@ struct ExchangeIdRequest {
   bool accepts_change_type = false;
 };
 
-// Confirms the client, and ends the previous boot of its owner. Fails with NFS4ERR_DELAY while that
-// has opens and may be another, running machine.
+// Confirms the client, and ends the previous boot of its owner if that has opens. Fails with
+// NFS4ERR_DELAY while that may be another, running machine.
 struct CreateNfsSessionRequest {
   static constexpr MethodId kMethod{501};
   using Response = SessionRecord;

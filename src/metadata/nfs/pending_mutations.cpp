@@ -62,6 +62,18 @@ Task<Status> PendingMutations::fence_mutations(std::vector<MutationKey> keys) {
   co_return failure == replies.end() ? Status() : make_error(ErrorCode::kConflict);
 }
 
+Task<Result<SessionRecord>> PendingMutations::handle_request(CreateNfsSessionRequest request) {
+  CO_ASSIGN_OR_RETURN(SessionRecord session, co_await clients_.handle_request(request));
+  if (session.id.generation > 1) co_return session;
+  std::vector<Task<Result<ConnectionEpoch>>> attachments;
+  for (const SessionId boot : clients_.list_other_boots(request.client))
+    attachments.push_back(handle_request(AttachConnectionRequest{boot}));
+  for (const Result<ConnectionEpoch>& epoch : co_await wait_for_all(std::move(attachments))) {
+    if (!has_error(epoch, ErrorCode::kSessionExpired)) CO_RETURN_IF_ERROR(epoch);
+  }
+  co_return session;
+}
+
 Task<Result<ConnectionEpoch>> PendingMutations::handle_request(AttachConnectionRequest request) {
   CO_ASSIGN_OR_RETURN(const ConnectionEpoch epoch,
                       co_await leader_.get_leadership().execute_step([&](storage::View& view) {

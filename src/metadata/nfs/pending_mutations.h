@@ -23,6 +23,8 @@ class PendingMutations {
   // Runs for the whole term.
   Task<> run_timeouts();
 
+  // A client's first session counts as a new connection of each possible earlier boot.
+  Task<Result<SessionRecord>> handle_request(CreateNfsSessionRequest request);
   Task<Result<ConnectionEpoch>> handle_request(AttachConnectionRequest request);
   Task<Result<ConnectionEpoch>> handle_request(AnnounceMutationRequest request);
 

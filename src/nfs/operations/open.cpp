@@ -13,6 +13,8 @@ using Claim = OpenOperation::Claim;
 using CreateMode = OpenOperation::CreateMode;
 
 constexpr int kVerifierHalfBits = 32;
+// An older request may be from an earlier boot of its machine. A running client repeats it.
+constexpr Duration kMaximumTruncationAge = 5s;
 
 DelegationRefusal refuse_delegation(uint32_t share_access) {
   using Reason = DelegationRefusal::Reason;
@@ -69,6 +71,8 @@ class OpenExecution {
     static_cast<void>(compound_.take_refusal());
     // Linux opens a special file by itself only after this status, and otherwise reports EIO.
     if (has_nfs_status(found, NfsStatus::kWrongType)) found = make_error(NfsStatus::kSymlink);
+    if (found && changes_.size && !is_own_creation_ && compound_.get_age() > kMaximumTruncationAge)
+      found = make_error(NfsStatus::kDelay);
     reach_crash_point("nfs.open_found_file");
     record_coverage("nfs.open_awaits_log");
     Future<ChangeInfo> change;
