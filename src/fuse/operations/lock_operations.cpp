@@ -103,26 +103,6 @@ Task<> drop_boundary_pages(MountState& state, KernelNodeId node, const client::O
   }
 }
 
-// Gives every page of a writable file a baseline while another file has an exclusive lock. An open
-// or a close does not update that yet.
-Task<> update_lock_file_baselines(MountState& state) {
-  std::set<KernelNodeId> locked_nodes;
-  for (const HandleId id : state.files.list_ids()) {
-    const FileHandle& handle = state.files.get_handle(id);
-    if (!handle.current->file->list_lock_boundaries().empty()) locked_nodes.insert(handle.node);
-  }
-  std::vector<KernelNodeId> uncovered_nodes;
-  for (const auto& [key, handle] : state.writable_handles) {
-    PageBaselines& baselines = state.nodes.get_node(handle->node).page_cache.get_baselines();
-    if (baselines.set_covers_all_pages(locked_nodes.size() > locked_nodes.count(handle->node)))
-      uncovered_nodes.push_back(handle->node);
-    baselines.retain_pages(handle->current->file->list_lock_boundaries());
-  }
-  for (const KernelNodeId id : uncovered_nodes) {
-    if (may_have_dirty_pages(state, id)) co_await state.file_notifier.invalidate_pages(id);
-  }
-}
-
 Task<Status> set_lock_and_synchronize(Request& request, KernelNodeId node, HandleId id,
                                       FileLock lock, bool waits) {
   MountState& state = request.get_state();
@@ -150,7 +130,6 @@ Task<Status> set_lock_and_synchronize(Request& request, KernelNodeId node, Handl
     co_await refresh_pages(state, node, *open->file);
   }
   co_await drop_boundary_pages(state, node, *open->file, lock);
-  co_await update_lock_file_baselines(state);
   co_return Status();
 }
 

@@ -1,14 +1,10 @@
 #include "fuse/page_cache/page_baselines.h"
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 namespace reelfs::fuse {
 namespace {
-
-// This key of pages_ stands for all pages.
-constexpr uint64_t kAllPages = std::numeric_limits<uint64_t>::max();
 
 ByteSpan get_part_in_page(ByteSpan span, uint64_t offset_in_page) {
   const uint64_t page_offset = round_down_to_page(offset_in_page);
@@ -23,19 +19,12 @@ void PageBaselines::add_pages(const std::vector<uint64_t>& lock_boundaries) {
   }
 }
 
-bool PageBaselines::set_covers_all_pages(bool covers_all_pages) {
-  if (covers_all_pages) return pages_.try_emplace(kAllPages).second;
-  pages_.erase(kAllPages);
-  return false;
-}
-
 bool PageBaselines::needs_read(uint64_t lock_boundary) const {
   const auto page = pages_.find(round_down_to_page(lock_boundary));
   return page != pages_.end() && page->first != lock_boundary && page->second.empty();
 }
 
 void PageBaselines::retain_pages(const std::vector<uint64_t>& lock_boundaries) {
-  if (pages_.contains(kAllPages)) return;
   PageBaselines retained;
   retained.add_pages(lock_boundaries);
   for (const ByteSpan span : pending_unlocks_) retained.add_pages({span.begin, span.end});
@@ -45,10 +34,6 @@ void PageBaselines::retain_pages(const std::vector<uint64_t>& lock_boundaries) {
 void PageBaselines::record_content(ByteSpan span, std::string_view data) {
   if (padding_offset_ && !get_part_in_page(span, *padding_offset_).is_empty())
     padding_offset_.reset();
-  if (pages_.contains(kAllPages)) {
-    for (uint64_t page = round_down_to_page(span.begin); page < span.end; page += get_page_size())
-      pages_.try_emplace(page);
-  }
   update_pages(span, data);
 }
 

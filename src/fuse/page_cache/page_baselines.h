@@ -38,9 +38,6 @@ class PageBaselines {
   // Each page in which a locked range begins or ends gets a baseline when the kernel next reads it.
   void add_pages(const std::vector<uint64_t>& lock_boundaries);
   void retain_pages(const std::vector<uint64_t>& lock_boundaries);
-  // A lock on another file can end at any byte, so every page gets a baseline while one is held.
-  // Returns true if that begins now.
-  bool set_covers_all_pages(bool covers_all_pages);
   // True if `lock_boundary` is inside such a page, and the kernel has not read that yet.
   [[nodiscard]] bool needs_read(uint64_t lock_boundary) const;
 
