@@ -48,8 +48,8 @@ struct FileHandle {
   std::optional<pid_t> mapping_process_id;
   // Of a write-back whose failure no unlock of that process has returned yet.
   std::optional<ErrorCode> write_back_error;
-  // The version of the file at which a lock's grant has last refreshed the kernel's size.
-  std::optional<client::BaseVersion> refreshed_size_version;
+  // The closes of its descriptors.
+  uint64_t close_count = 0;
   // For select_leased_nodes.
   std::optional<int> opener_descriptor;
   int failed_lease_probe_count = 0;

@@ -13,6 +13,9 @@ The timeout doubles up to 64 s, and the call then fails with `EIO`. A downgrade 
 The same mistake was in three other places. A write-only descriptor ignored the error for its own file. A grant skipped the size if an open had refreshed the pages, although that open can be killed before it reaches the size.
 A release went on after it had failed to collect the stores; their descriptors now fail. The last two have no test.
 
+The first fix still skipped the size of a file without a remote change. An independent tester (a model) showed that a killed append leaves the kernel's size too small without one.
+The skip is deleted (`MountDelayedLockFileTest.HolderHasTheSizeOfTheAppendOfAKilledProcess`).
+
 | Option, not built | Why not |
 |---|---|
 | Grant, and raise the size before the file's next read is answered | `sendfile` at the old end, and a fault beyond it, send no request |

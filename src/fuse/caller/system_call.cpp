@@ -94,6 +94,14 @@ std::optional<WriteSource> SystemCall::find_write_source() const {
   return WriteSource{registers.arguments[1], registers.arguments[2], is_vector};
 }
 
+std::optional<int> SystemCall::find_posix_lock_descriptor() const {
+  if (number_ != SYS_fcntl) return std::nullopt;
+  const Registers registers = parse_registers(description_.c_str());
+  if (!is_one_of(static_cast<int>(registers.arguments[1]), {F_SETLK, F_SETLKW}))
+    return std::nullopt;
+  return static_cast<int>(registers.arguments[0]);
+}
+
 bool SystemCall::overrides_append_flag() const {
   // RWF_NOAPPEND of Linux 6.9.
   constexpr uint64_t kNoAppendFlag = 0x20;

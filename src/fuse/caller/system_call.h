@@ -59,6 +59,8 @@ class SystemCall {
 
   // Nothing unless it is a write, a writev or one of their variants.
   [[nodiscard]] std::optional<WriteSource> find_write_source() const;
+  // Nothing unless it is an fcntl with F_SETLK or F_SETLKW.
+  [[nodiscard]] std::optional<int> find_posix_lock_descriptor() const;
   // True for a pwritev2 with RWF_NOAPPEND.
   [[nodiscard]] bool overrides_append_flag() const;
 

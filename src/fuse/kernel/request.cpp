@@ -125,6 +125,7 @@ Credentials Request::read_credentials() const {
 }
 
 Task<Result<std::shared_ptr<SessionFile>>> Request::obtain_file(HandleId id) {
+  state_.file_synchronizer.record_handle_request(id);
   const FileHandle& handle = state_.files.get_handle(id);
   if (handle.current->session->has_ended()) {
     CO_RETURN_IF_ERROR(co_await reopen_handle(state_, id));

@@ -33,6 +33,10 @@ Task<Result<SessionFilePointer>> read_file_attributes(MountState& state, HandleI
   co_return open;
 }
 
+void record_possible_size_reset(MountState& state, KernelNodeId id) {
+  if (KernelNode* node = state.nodes.find_node(id)) node->file_size.record_possible_reset();
+}
+
 }  // namespace
 
 Task<Status> OpenFileSynchronizer::refresh_other_files(KernelNodeId locked_node, Duration timeout,
@@ -84,6 +88,8 @@ Task<Status> OpenFileSynchronizer::refresh_file(HandleId id) {
   const SessionFilePointer previous = state_.files.get_handle(id).current;
   const NodePin pin(state_.nodes, node);
   const Result<SessionFilePointer> open = co_await read_file_attributes(state_, id);
+  // A grant that has waited here usually finds the file refreshed by another one.
+  const Semaphore::Permit permit = co_await refresh_permits_.acquire();
   if (!open) {
     if (!is_file_inaccessible(open.error().code)) co_return make_error(open.error());
     previous->file->invalidate_content();
@@ -91,17 +97,21 @@ Task<Status> OpenFileSynchronizer::refresh_file(HandleId id) {
     co_return Status();
   }
   client::OpenFile& file = *(*open)->file;
-  const client::BaseVersion version = co_await file.obtain_base_version();
-  // Otherwise only this mount has changed the size, and a refresh would wait for its writes.
-  const KernelFileSize& file_size = state_.nodes.get_node(node).file_size;
-  if (const FileHandle* handle = state_.files.find_handle(id);
-      handle == nullptr || handle->refreshed_size_version != version ||
-      !file_size.is_confirmed(file_size.get_version())) {
-    CO_RETURN_IF_ERROR(co_await refresh_kernel_file_size(state_, node, file));
-  }
-  if (FileHandle* handle = state_.files.find_handle(id)) handle->refreshed_size_version = version;
+  CO_RETURN_IF_ERROR(co_await refresh_kernel_file_size(state_, node, file));
   co_await refresh_pages(state_, node, file);
   co_return Status();
+}
+
+void OpenFileSynchronizer::record_handle_request(HandleId id) {
+  if (const auto open = truncating_opens_.extract(id))
+    record_possible_size_reset(state_, open.mapped());
+}
+
+void OpenFileSynchronizer::invalidate_truncated_sizes() {
+  for (const auto& [id, node] : truncating_opens_) record_possible_size_reset(state_, node);
+  std::erase_if(truncating_opens_, [this](const auto& open) {
+    return state_.files.find_handle(open.first) == nullptr;
+  });
 }
 
 Task<> OpenFileSynchronizer::collect_other_stores(InodeId locked_inode) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -33,14 +34,28 @@ class OpenFileSynchronizer {
   // locked file does not wait for it, so the close of a collected file must.
   Task<> wait_for_collections();
 
+  // After the reply to an open with O_TRUNC, the kernel takes the inode lock and sets its size to 0
+  // again, without a request. That can follow another process's write.
+  void record_truncating_open(HandleId id, KernelNodeId node) { truncating_opens_[id] = node; }
+  // Must be called for the requests of a handle, which show that its open has returned.
+  void record_handle_request(HandleId id);
+  // Must precede the size refreshes of a grant.
+  void invalidate_truncated_sizes();
+
   void transfer_state(auto& archive);
 
  private:
+  // Each occupies a few threads.
+  static constexpr size_t kMaximumActiveRefreshCount = 16;
+
   [[nodiscard]] std::vector<HandleId> select_handles(KernelNodeId locked_node) const;
   Task<> refresh_files(std::vector<HandleId> ids, Future<Status> result);
   Task<Status> refresh_file(HandleId id);
 
   MountState& state_;
+  Semaphore refresh_permits_{kMaximumActiveRefreshCount};
+  // The opens that may not have returned.
+  std::map<HandleId, KernelNodeId> truncating_opens_;
   // Concurrent releases share one collection.
   std::set<KernelNodeId> uncollected_nodes_;
   Semaphore collection_mutex_{1};

@@ -8,6 +8,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <filesystem>
 #include <fstream>
 #include <optional>
@@ -72,6 +73,13 @@ std::optional<bool> ProcessInspector::has_lease(pid_t process_id, int descriptor
   std::getline(std::ifstream(fmt::format("/proc/{}/fdinfo/{}", process_id, descriptor)),
                description, '\0');
   return absl::StrContains(description, " LEASE ");
+}
+
+bool ProcessInspector::is_descriptor_closed(pid_t thread_id, int descriptor, InodeId inode) const {
+  const std::string directory = fmt::format("/proc/{}/fd", thread_id);
+  const auto target = read_descriptor_target(fmt::format("{}/{}", directory, descriptor));
+  if (target) return target->device != device_ || target->inode != inode;
+  return errno == ENOENT && access(directory.c_str(), R_OK) == 0;
 }
 
 std::set<pid_t> ProcessInspector::list_processes_with_file(InodeId inode) {

@@ -27,6 +27,8 @@ class ProcessInspector {
   // Returns nothing unless `descriptor` of the process is open on `inode` with O_RDWR.
   [[nodiscard]] std::optional<bool> has_lease(pid_t process_id, int descriptor,
                                               InodeId inode) const;
+  // True if `descriptor` of the thread is known to be closed, or open on another inode.
+  [[nodiscard]] bool is_descriptor_closed(pid_t thread_id, int descriptor, InodeId inode) const;
   // Omits the daemon, and the processes that it may not inspect.
   std::set<pid_t> list_processes_with_file(InodeId inode);
 

@@ -59,6 +59,7 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   const HandleId id = request.get_state().files.add_handle(std::move(handle));
   file_info.fh = id.value;
   MountState& state = request.get_state();
+  if ((file_info.flags & O_TRUNC) != 0) state.file_synchronizer.record_truncating_open(id, node);
   if (access_mode != O_RDONLY) state.writable_handles[{node, id}] = &state.files.get_handle(id);
   if (access_mode != O_WRONLY && !is_size_wrong) {
     get_file_size(request, node).add_readable_handle(id);

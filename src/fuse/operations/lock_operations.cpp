@@ -4,7 +4,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "fuse/caller/system_call.h"
 #include "fuse/kernel/conversions.h"
+#include "fuse/locks/process_inspector.h"
 #include "fuse/operations/dispatch.h"
 #include "fuse/page_cache/size_refresh.h"
 #include "fuse/page_cache/stale_pages.h"
@@ -17,6 +19,7 @@ namespace {
 // longest outage that a session survives.
 constexpr Duration kMinimumRefreshTimeout = 2s;
 constexpr Duration kMaximumRefreshTimeout = 64s;
+constexpr Duration kDescriptorInspectionTimeout = 2s;
 
 // Passes the kernel's INTERRUPT for `request` on to a lock wait, while this object exists.
 class InterruptListener {
@@ -50,41 +53,73 @@ Task<Status> serve_test_lock(Request& request, HandleId id, FileLock lock) {
 Task<Status> refresh_files_for_lock(MountState& state, KernelNodeId id, const SessionFile& open,
                                     Duration timeout) {
   CO_RETURN_IF_ERROR(co_await open.session->get_attributes(open.file->get_inode()));
+  state.file_synchronizer.invalidate_truncated_sizes();
   CO_RETURN_IF_ERROR(co_await refresh_kernel_file_size(state, id, *open.file));
   co_return co_await state.file_synchronizer.refresh_other_files(id, timeout);
 }
 
+// If another thread has closed the descriptor during a POSIX lock call, the kernel returns EBADF
+// after the grant, and sends no unlock. This returns that error first, so that the grant is undone.
+Task<Status> check_caller_descriptor(Request& request, InodeId inode) {
+  MountState& state = request.get_state();
+  const pid_t thread_id = request.get_thread_id();
+  const std::optional<int> descriptor =
+      SystemCall(co_await read_system_call(thread_id)).find_posix_lock_descriptor();
+  if (!descriptor) co_return Status();
+  const auto is_closed = std::make_shared<bool>(false);
+  const auto inspect = [is_closed, device = state.device, thread_id, descriptor, inode] {
+    *is_closed = ProcessInspector(device).is_descriptor_closed(thread_id, *descriptor, inode);
+  };
+  const Future<bool> completion = state.kernel.start_work(state.blocking_inspection_pool, inspect);
+  if (co_await completion.wait_for(kDescriptorInspectionTimeout) && *is_closed)
+    co_return make_error(ErrorCode::kBadHandle);
+  co_return Status();
+}
+
+struct LockCall {
+  HandleId handle;
+  FileLock lock;
+  bool waits = false;
+  // FileHandle::close_count at the start of the call.
+  uint64_t close_count = 0;
+};
+
+// Returns an error if the grant must be undone.
+Task<Status> complete_grant(Request& request, const LockCall& call, const SessionFile& open,
+                            Duration refresh_timeout) {
+  MountState& state = request.get_state();
+  const FileHandle& handle = state.files.get_handle(call.handle);
+  CO_RETURN_IF_ERROR(co_await refresh_files_for_lock(state, handle.node, open, refresh_timeout));
+  if (handle.close_count == call.close_count) co_return Status();
+  co_return co_await check_caller_descriptor(request, open.file->get_inode());
+}
+
 // Undoes the grant and returns kTimeout if the other files take longer than `refresh_timeout`.
-Task<Status> try_change_lock(MountState& state, KernelNodeId node, const SessionFile& open,
-                             FileLock lock, client::Interruption* wait_interruption,
-                             Duration refresh_timeout) {
-  const auto on_grant = [&] { return refresh_files_for_lock(state, node, open, refresh_timeout); };
-  if (wait_interruption != nullptr)
-    co_return co_await open.file->wait_for_lock(lock, wait_interruption, on_grant);
-  CO_ASSIGN_OR_RETURN(const auto conflict, co_await open.file->set_lock(lock, on_grant));
+Task<Status> try_change_lock(Request& request, const LockCall& call, const SessionFile& open,
+                             client::Interruption& interruption, Duration refresh_timeout) {
+  const auto on_grant = [&] { return complete_grant(request, call, open, refresh_timeout); };
+  if (call.waits) co_return co_await open.file->wait_for_lock(call.lock, &interruption, on_grant);
+  CO_ASSIGN_OR_RETURN(const auto conflict, co_await open.file->set_lock(call.lock, on_grant));
   co_return conflict ? make_error(ErrorCode::kLockConflict) : Status();
 }
 
 // While another open file is unavailable, this waits without the lock, which other mounts can use.
 Task<Status> change_lock(Request& request, KernelNodeId node, const SessionFile& open,
-                         FileLock lock, bool waits) {
+                         const LockCall& call) {
   MountState& state = request.get_state();
   InterruptListener listener(request);
   client::Interruption& interruption = listener.get_interruption();
   std::optional<RequestGate::LockWait> wait;
-  if (waits) wait.emplace(state.request_gate, interruption);
+  if (call.waits) wait.emplace(state.request_gate, interruption);
   // Another owner can prevent the undoing of a downgrade.
   const bool may_downgrade =
-      lock.type == LockType::kShared && !open.file->list_lock_boundaries().empty();
+      call.lock.type == LockType::kShared && !open.file->list_lock_boundaries().empty();
   Duration timeout = may_downgrade ? kMaximumRefreshTimeout : kMinimumRefreshTimeout;
   for (bool is_first = true; timeout <= kMaximumRefreshTimeout; timeout *= 2, is_first = false) {
     Status status;
     if (!is_first)
       status = co_await state.file_synchronizer.refresh_other_files(node, timeout, &interruption);
-    if (status) {
-      status = co_await try_change_lock(state, node, open, lock, waits ? &interruption : nullptr,
-                                        timeout);
-    }
+    if (status) status = co_await try_change_lock(request, call, open, interruption, timeout);
     if (!has_error(status, ErrorCode::kTimeout)) co_return status;
   }
   spdlog::error("a lock request on inode {} has failed, because another open file is unavailable",
@@ -107,6 +142,7 @@ Task<Status> set_lock_and_synchronize(Request& request, KernelNodeId node, Handl
                                       FileLock lock, bool waits) {
   MountState& state = request.get_state();
   PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
+  const LockCall call{id, lock, waits, state.files.get_handle(id).close_count};
   // A page that is read again during a partial unlock must have a baseline when that takes effect.
   std::optional<PageBaselines::PendingUnlock> unlock;
   if (lock.type == LockType::kUnlock) {
@@ -121,7 +157,7 @@ Task<Status> set_lock_and_synchronize(Request& request, KernelNodeId node, Handl
     unlock.reset();
     page_cache.get_baselines().retain_pages(open->file->list_lock_boundaries());
   };
-  CO_RETURN_IF_ERROR(co_await change_lock(request, node, *open, lock, waits));
+  CO_RETURN_IF_ERROR(co_await change_lock(request, node, *open, call));
   page_cache.get_baselines().add_pages(open->file->list_lock_boundaries());
   if (lock.type == LockType::kUnlock) {
     co_await state.lost_locks.record_unlock(request.get_inode(node), lock);
@@ -165,6 +201,8 @@ Task<Status> serve_set_lock(Request& request, KernelNodeId node, HandleId id, Fi
 Task<Status> release_locks_for_close(MountState& state, HandleId id, LockOwnerId owner) {
   const std::shared_ptr<SessionFile> open = state.files.get_handle(id).current;
   const InodeId inode = open->file->get_inode();
+  state.file_synchronizer.record_handle_request(id);
+  ++state.files.get_handle(id).close_count;
   Status status = co_await open->session->release_owner_locks(inode, owner);
   // The process may have locked the file through a descriptor of a newer session.
   if (const auto session = state.sessions.find_current_session();

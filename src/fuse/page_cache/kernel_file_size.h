@@ -75,6 +75,10 @@ class KernelFileSize {
     confirm_version(version_);
     if (!may_lower_size) verify_version(version_);
   }
+  // The kernel's size may now be 0, although the file has grown since its truncation.
+  void record_possible_reset() {
+    if (newest_size_ > 0) version_ = version_.get_next();
+  }
   // The kernel's size may now be too large.
   void record_shrink() {
     last_shrink_version_ = version_ = version_.get_next();

@@ -41,16 +41,15 @@ void RequestGate::transfer_state(auto& archive) {
 }
 
 void OpenFileSynchronizer::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive, (uncollected_nodes_), state_, collection_mutex_,
-                          newest_collection_);
+  REELFS_TRANSFER_MEMBERS(archive, (truncating_opens_, uncollected_nodes_), state_,
+                          refresh_permits_, collection_mutex_, newest_collection_);
 }
 
 void FileHandle::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(
-      archive,
-      (node, credentials, options, mapping_process_id, write_back_error, refreshed_size_version,
-       opener_descriptor, failed_lease_probe_count, split_append),
-      current);
+  REELFS_TRANSFER_MEMBERS(archive,
+                          (node, credentials, options, mapping_process_id, write_back_error,
+                           close_count, opener_descriptor, failed_lease_probe_count, split_append),
+                          current);
   client::OpenFile::transfer_file(archive, *current->session, current->file);
 }
 

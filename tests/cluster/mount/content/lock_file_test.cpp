@@ -1,9 +1,12 @@
 // A lock on one file that protects other files of the mount.
+#include <linux/fuse.h>
 #include <sys/mount.h>
 
 #include <csignal>
+#include <thread>
 
 #include "cluster/support/mount_lock_file_fixture.h"
+#include "runtime/real/wait_until.h"
 
 namespace reelfs::cluster_test {
 namespace {
@@ -80,6 +83,30 @@ TEST_F(MountLockFileTest, PosixLockThatACloseHasReleasedHidesNoStore) {
   EXPECT_EQ(read_under_remote_lock(), "old");
 }
 
+TEST_F(MountLockFileTest, CloseOfAWaitersOwnDescriptorUndoesItsPosixLock) {
+  std::ofstream(get_path("waiter.py")) << R"py(
+import concurrent.futures, errno, fcntl, os, pathlib, threading, time
+shared, remote = os.open("a/lock", os.O_RDWR), os.open("b/lock", os.O_RDWR)
+with concurrent.futures.ThreadPoolExecutor(1) as executor:
+    system_call = pathlib.Path(f"/proc/{executor.submit(threading.get_native_id).result()}/syscall")
+    for closes_own_descriptor in (True, False):
+        fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        own, other = os.dup(shared), os.dup(shared)
+        call = executor.submit(fcntl.lockf, own, fcntl.LOCK_EX)
+        while not call.done() and system_call.read_text().split()[1:3] != [hex(own), hex(fcntl.F_SETLKW)]:
+            time.sleep(0.01)
+        os.close(own if closes_own_descriptor else other)
+        fcntl.lockf(remote, fcntl.LOCK_UN)
+        error = call.exception()
+        assert (error and error.errno) == (errno.EBADF if closes_own_descriptor else None), error
+try:
+    fcntl.lockf(remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
+except BlockingIOError:
+    print("the second call holds its lock")
+)py";
+  EXPECT_TRUE(run_script("python3 waiter.py", "the second call holds its lock"));
+}
+
 // Without /sys/module/fuse, the kernel sends the daemon at most 256 releases and write-backs at
 // once.
 TEST_F(MountLockFileTest, ReleasesBeyondTheBackgroundLimitDoNotBlockTheirWriteBacks) {
@@ -131,6 +158,26 @@ assert ctypes.CDLL(None, use_errno=True).umount(b"a") == 0, os.strerror(ctypes.g
   )sh"));
 }
 
+TEST_F(MountLockFileTest, GrantsStartNoThreadPerChangedFile) {
+  std::ofstream(get_path("holder.py")) << R"py(
+import concurrent.futures, fcntl, os, sys
+def count_threads():
+    return len(os.listdir(f"/proc/{sys.argv[1]}/task"))
+files = [os.open(f"c/data{index}", os.O_RDWR | os.O_CREAT) for index in range(200)]
+locks = [os.open(f"c/lock{index}", os.O_RDWR | os.O_CREAT) for index in range(4)]
+for index in range(200):
+    os.truncate(f"b/data{index}", 1)
+maximum_count = initial_count = count_threads()
+with concurrent.futures.ThreadPoolExecutor(4) as executor:
+    calls = [executor.submit(fcntl.flock, lock, fcntl.LOCK_EX) for lock in locks]
+    while concurrent.futures.wait(calls, timeout=0.001).not_done:
+        maximum_count = max(maximum_count, count_threads())
+assert not any(call.exception() for call in calls)
+assert maximum_count - initial_count < 150, (initial_count, maximum_count)
+)py";
+  EXPECT_TRUE(run_script("source functions; start_daemon c; python3 holder.py $daemon_pid"));
+}
+
 TEST_F(MountLockFileTest, GrantFailsIfTheSizeOfAnOpenFileCannotBeLowered) {
   for (const int access_mode : {O_RDWR, O_WRONLY}) {
     ASSERT_TRUE(run_script(
@@ -143,6 +190,60 @@ TEST_F(MountLockFileTest, GrantFailsIfTheSizeOfAnOpenFileCannotBeLowered) {
     const FileDescriptor remote_lock_file = open_locked_file("b/lock", LOCK_EX | LOCK_NB);
     EXPECT_EQ(change_flock(remote_lock_file, LOCK_UN), 0);
     EXPECT_EQ(change_flock(file, LOCK_EX), EIO);
+  }
+}
+
+class MountDelayedLockFileTest : public MountLockFileTest {
+ protected:
+  void SetUp() override {
+    MountLockFileTest::SetUp();
+    ASSERT_TRUE(
+        run_script("umount a; REELFS_DELAY_DIRECTORY=$PWD LD_PRELOAD=" DELAYED_MESSAGE_LIBRARY
+                   " reelfs mount --config cluster/client.toml a"));
+  }
+
+  // Delays the next reply with a body of `body_length` bytes until the file "delayed" is removed.
+  void delay_next_reply(size_t body_length) const {
+    const std::string name = fmt::format("delay-{}", sizeof(fuse_out_header) + body_length);
+    EXPECT_TRUE(open_file(name).is_open());
+  }
+};
+
+// The mount commits the whole call, and the kernel never sends its second request.
+TEST_F(MountDelayedLockFileTest, HolderHasTheSizeOfTheAppendOfAKilledProcess) {
+  const FileDescriptor file = open_file("a/data");
+  const FileDescriptor lock_file = open_locked_file("a/lock");
+  delay_next_reply(sizeof(fuse_write_out));
+  std::ofstream(get_path("appender.py")) << R"py(
+import os, time
+if (appender := os.fork()) == 0:
+    os.writev(os.open("a/data", os.O_WRONLY | os.O_APPEND), [bytearray(10) for _ in range(300)])
+    os._exit(0)
+while not os.path.exists("delayed"):
+    time.sleep(0.01)
+os.kill(appender, 9)
+os.unlink("delayed")
+os.wait()
+)py";
+  ASSERT_TRUE(run_script("python3 appender.py"));
+  ASSERT_EQ(change_flock(lock_file, LOCK_EX), 0);
+  EXPECT_EQ(read_descriptor_size(file, AT_STATX_DONT_SYNC),
+            std::filesystem::file_size(get_path("b/data")));
+}
+
+// The kernel sets its size to 0 when the caller of the open next runs.
+TEST_F(MountDelayedLockFileTest, HolderHasTheSizeOfAWriteThatOverlappedATruncatingOpen) {
+  const FileDescriptor file = open_file("a/data");
+  for (const char* locked_path : {"a/data", "a/lock"}) {
+    const FileDescriptor lock_file = open_file(locked_path);
+    delay_next_reply(sizeof(fuse_open_out));
+    std::jthread opener([&] { EXPECT_TRUE(open_file("a/data", O_WRONLY | O_TRUNC).is_open()); });
+    EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("delayed")); }));
+    EXPECT_TRUE(write_file_text(file, "new"));
+    std::filesystem::remove(get_path("delayed"));
+    opener.join();
+    ASSERT_EQ(change_flock(lock_file, LOCK_EX), 0);
+    EXPECT_EQ(read_descriptor_size(file, AT_STATX_DONT_SYNC), 3);
   }
 }
 

@@ -184,22 +184,22 @@ TEST_F(MountLostLockTest, ExpiryFencesAHolderOutsideThePidNamespaceOfTheDaemon) 
 TEST_F(MountLostLockTest, ExpiryFencesAShellWhoseDescriptorsTheDaemonMayNotInspect) {
   EXPECT_TRUE(run_script(R"sh(
     source functions
-    umount a
-    setpriv --bounding-set -sys_ptrace reelfs mount --config cluster/client.toml a
+    mkdir c
+    setpriv --bounding-set -sys_ptrace reelfs mount --config cluster/client.toml c
+    trap 'touch expired; fusermount3 -quz c' EXIT
     (
       flock 9
       touch locked
       until [[ -e expired ]]; do sleep 0.05; done
-      ! printf bad 1<>a/data
-    ) 9>a/lock &
+      ! printf bad 1<>c/data
+    ) 9>c/lock &
     until [[ -e locked ]]; do sleep 0.05; done
-    evict_session a
-    wait_for_session a
-    trap 'touch expired' EXIT
-    if printf bad >>a/data; then exit 1; fi
+    evict_session c
+    wait_for_session c
+    if printf bad >>c/data; then exit 1; fi
     touch expired
     wait $!
-    printf er >>a/data
+    printf er >>c/data
     [[ $(<b/data) == older ]]
   )sh"));
 }

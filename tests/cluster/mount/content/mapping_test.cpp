@@ -173,6 +173,30 @@ TEST_F(MountRecordLockTest, KnownIssueOnlyAnExclusiveLockHidesTheStoreOfAnOutdat
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, ".old"), "content");
 }
 
+// The last check is expected to fail. Its requests equal those of the next test, which needs the
+// whole page.
+TEST_F(MountRecordLockTest, KnownIssueStoreUnderALockFileKeepsTheRecordOfAnotherMount) {
+  create_file("..");
+  const FileDescriptor lock_file = open_file("a/lock");
+  const FileDescriptor remote_lock_file = open_file("b/lock");
+  const SharedMapping mapping(local_, 2);
+  ASSERT_EQ(lock_range(lock_file, F_SETLK, F_WRLCK, 0, 1), 0);
+  ASSERT_EQ(lock_range(remote_lock_file, F_SETLK, F_WRLCK, 1, 1), 0);
+  ASSERT_EQ(mlock(mapping.get_data(), 2), 0);
+  ASSERT_TRUE(write_file_text(remote_, "B", 1));
+  mapping.store_text(0, "A");
+  ASSERT_EQ(lock_range(lock_file, F_SETLK, F_UNLCK, 0, 1), 0);
+  const std::string content = read_file_text(remote_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "AB"), "content");
+}
+
+TEST_F(MountRecordLockTest, LockOnAnotherFileHidesNoStore) {
+  create_file(".old");
+  const FileDescriptor lock_file = open_file("a/lock");
+  ASSERT_EQ(lock_range(lock_file, F_SETLK, F_WRLCK, 0, 1), 0);
+  EXPECT_EQ(restore_replaced_content(), ".old");
+}
+
 TEST_F(MountRecordLockTest, WaitingLockCallHidesNoStore) {
   create_file(".old");
   ASSERT_EQ(lock_range(remote_, F_OFD_SETLK, F_WRLCK), 0);
