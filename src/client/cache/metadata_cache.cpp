@@ -217,13 +217,14 @@ Task<Result<std::string>> MetadataCache::read_symlink(InodeId inode) {
   co_return target;
 }
 
-Task<Result<OpenResponse>> MetadataCache::open_file(OpenRequest request) {
+Task<Result<OpenResponse>> MetadataCache::open_file(OpenRequest request, bool may_use_token) {
   if ((request.access_mask & kAccessWrite) != 0)
     co_return co_await client_.call(route_, std::move(request));
   const InodeId inode = request.inode;
   co_await file_prefetcher_.wait_for_fetch(inode);
   const CachedInode* cached = co_await revalidate_inode(inode, LeaseScope::kContent);
-  if (cached != nullptr && cached->token && cached->token->access_mask == request.access_mask) {
+  if (may_use_token && cached != nullptr && cached->token &&
+      cached->token->access_mask == request.access_mask) {
     record_coverage("lease.open_from_cache");
     CO_RETURN_IF_ERROR(
         check_inode_access(request.credentials, cached->attributes, request.access_mask));

@@ -51,7 +51,7 @@ class MetadataCache {
   Task<Result<Permissions>> get_directory_permissions(InodeId directory);
   Task<Result<rpc::Empty>> check_access(CheckAccessRequest request);
   Task<Result<std::string>> read_symlink(InodeId inode);
-  Task<Result<OpenResponse>> open_file(OpenRequest request);
+  Task<Result<OpenResponse>> open_file(OpenRequest request, bool may_use_token = true);
   // Asks the cluster, and caches the reply if the file's attributes are cached.
   Task<Result<OpenResponse>> open_and_store_file(OpenRequest request);
   Task<Result<OpenDirectoryResponse>> open_directory(OpenDirectoryRequest request) {

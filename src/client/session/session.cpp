@@ -214,7 +214,8 @@ Task<Result<std::string>> Session::read_symlink(InodeId inode) {
 }
 
 Task<Result<std::unique_ptr<OpenFile>>> Session::open_file(Credentials credentials, InodeId inode,
-                                                           OpenOptions options) {
+                                                           OpenOptions options,
+                                                           bool may_use_cache) {
   CO_RETURN_IF_ERROR(check_not_ended());
   if (squashes_root_) squash_root(credentials);
   std::shared_ptr<OpenInode> held = hold_found_inode(inode, options.round_count_before_lookup);
@@ -222,7 +223,8 @@ Task<Result<std::unique_ptr<OpenFile>>> Session::open_file(Credentials credentia
   const uint8_t access_mask = options.access_mask | (options.truncates ? kAccessWrite : 0);
   CO_ASSIGN_OR_RETURN(
       OpenResponse response,
-      co_await cache_.open_file({id_, credentials, inode, access_mask, held->is_protected()}));
+      co_await cache_.open_file({id_, credentials, inode, access_mask, held->is_protected()},
+                                may_use_cache));
   held->mark_protected();
   // The content may predate a write or a lock that completed while the request was in flight.
   if (options.truncates || held->get_generation() != generation) response.content.reset();

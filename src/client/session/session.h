@@ -97,8 +97,10 @@ class Session {
                             RenameMode mode = RenameMode::kReplace);
   Task<Result<std::string>> read_symlink(InodeId inode);
 
+  // Without `may_use_cache`, the servers check that the file is still in the client's export.
   Task<Result<std::unique_ptr<OpenFile>>> open_file(Credentials credentials, InodeId inode,
-                                                    OpenOptions options = {});
+                                                    OpenOptions options = {},
+                                                    bool may_use_cache = true);
   // Looks `entry` up and opens it. A concurrent replacement of the entry causes no error.
   Task<Result<std::unique_ptr<OpenFile>>> open_entry(Credentials credentials, EntryName entry,
                                                      OpenOptions options = {});

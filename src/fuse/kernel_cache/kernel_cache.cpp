@@ -95,6 +95,7 @@ Task<Status> KernelCache::walk_paths(std::vector<FillPath> paths) {
 Task<> KernelCache::stop_fills() {
   mode_ = KernelCacheMode::kOff;
   refills_.stop_refills();
+  export_access_.stop_checks();
   progress_.notify_all();
   while (is_filling_) co_await progress_.wait();
   tasks_.cancel_tasks();
@@ -209,7 +210,9 @@ std::optional<KernelCache::LeasedValue> KernelCache::find_cacheable_attributes(
       (id != kRootNode && cached->attributes.parent != node.directory->parent_inode)) {
     return std::nullopt;
   }
-  if (node.directory->required_getattr_count > 0 || read_kernel_time() < attribute_suspension_end_)
+  if (node.directory->required_getattr_count > 0 ||
+      read_kernel_time() < attribute_suspension_end_ ||
+      !export_access_.permits_attribute_timeouts())
     return std::nullopt;
   if (!may_skip_search_checks(id, get_permissions(cached->attributes), *values))
     return std::nullopt;
@@ -243,9 +246,17 @@ Task<KernelTime> KernelCache::suspend_all_attributes(Duration duration) {
   if (!fill_thread_) co_return KernelTime::max();
   const KernelTime end_time = read_kernel_time() + duration;
   attribute_suspension_end_ = std::max(attribute_suspension_end_, end_time);
-  start_invalidations({&kAllAttributesKey, 1});
+  start_attribute_invalidations();
   co_await wait_for_invalidations();
   co_return end_time;
+}
+
+void KernelCache::start_attribute_invalidations() { start_invalidations({&kAllAttributesKey, 1}); }
+
+Task<> KernelCache::record_read_only_refusal() {
+  if (mode_ != KernelCacheMode::kFull) co_return;
+  export_access_.record_refusal();
+  co_await wait_for_invalidations();
 }
 
 bool KernelCache::has_cacheable_name(KernelNodeId id) const {
@@ -270,6 +281,7 @@ KernelCache::NodeUsage& KernelCache::get_usage(KernelNodeId id) {
 
 void KernelCache::record_use(KernelNodeId id, UseKind kind) {
   if (!fill_thread_ || mode_ == KernelCacheMode::kOff || due_nodes_.contains(id)) return;
+  if (mode_ == KernelCacheMode::kFull && !is_paused_) export_access_.start_check_if_due();
   const TimePoint now = get_loop().get_time();
   TimePoint& last_use_time = get_usage(id).last_use_times[static_cast<size_t>(kind)];
   if (std::exchange(last_use_time, now) < now - kMaximumUseInterval) return;
@@ -304,6 +316,7 @@ Task<> KernelCache::run_fills() {
                         get_loop().get_time() + FillTracker::kMinimumRemainingLease) {
       continue;
     }
+    if (mode_ == KernelCacheMode::kFull && !is_paused_) export_access_.start_check_if_due();
     std::vector<FillPath> paths;
     absl::flat_hash_set<KernelNodeId> cacheable_ids;
     for (const KernelNodeId id : ids) {
@@ -388,6 +401,9 @@ void KernelCache::serve_lookup(fuse_req_t handle, const KernelName& name) {
                                .attr = convert_node_attributes(state_.nodes.get_node(id), values),
                                .attr_timeout = attributes ? timeout : 0,
                                .entry_timeout = timeout};
+  // An open with O_PATH may now send no request.
+  if (KernelNode& node = state_.nodes.get_node(id); !node.directory)
+    node.last_attributes = std::make_unique<struct stat>(reply.attr);
   if (fuse_reply_entry(handle, &reply) != 0) state_.nodes.forget_lookups(id, 1);
 }
 

@@ -10,6 +10,7 @@
 
 #include "client/session/session.h"
 #include "fuse/kernel_cache/entry_invalidator.h"
+#include "fuse/kernel_cache/export_access_watcher.h"
 #include "fuse/kernel_cache/fill_thread.h"
 #include "fuse/kernel_cache/fill_tracker.h"
 #include "fuse/kernel_cache/kernel_cache_mode.h"
@@ -41,6 +42,9 @@ class KernelCache final : public client::DependentCache {
   // Makes every walk send a getattr for each directory until the result, which is at least
   // `duration` after the start of this call.
   Task<KernelTime> suspend_all_attributes(Duration duration);
+  void start_attribute_invalidations();
+  // Must precede a reply of EROFS from an export, so that a later access(2) agrees with it.
+  Task<> record_read_only_refusal();
 
   // Follows each reply without timeouts about the node `id`.
   void record_use(KernelNodeId id, UseKind kind);
@@ -146,6 +150,7 @@ class KernelCache final : public client::DependentCache {
   FillTracker tracker_;
   EntryInvalidator entry_invalidator_{state_};
   RefillScheduler refills_{state_};
+  ExportAccessWatcher export_access_{state_};
   WorkingSet working_set_;
   std::optional<FillThread> fill_thread_;
   std::optional<RunningFill> running_fill_;

@@ -2,6 +2,7 @@
 // the server's cookies.
 #include "fuse/kernel/conversions.h"
 #include "fuse/operations/dispatch.h"
+#include "fuse/permissions/export_membership.h"
 #include "protocol/export_operations.h"
 
 namespace reelfs::fuse {
@@ -169,6 +170,7 @@ Task<Status> serve_read_directory(Request& request, KernelNodeId node, HandleId 
   DirectoryHandle& handle = request.get_state().directories.get_handle(id);
   handle.session = request.get_session();
   handle.reader.set_session(*handle.session);
+  if (offset == 0) CO_RETURN_IF_ERROR(co_await check_directory_is_exported(request, node));
   const DirectoryCookie cookie(offset > kOffsetAfterParent ? offset : 0);
   const KernelDirectory& directory = request.get_state().nodes.get_directory(node);
   const auto entries = co_await read_open_directory(handle, request.get_inode(node),

@@ -74,6 +74,9 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
   }
   if (opcode == FUSE_GETATTR && has_error(status, ErrorCode::kStaleInode))
     request.try_reply_with_last_attributes(KernelNodeId(header.nodeid));
+  if (has_error(status, ErrorCode::kReadOnly) && request.get_session() &&
+      request.get_session()->may_have_export())
+    co_await state.kernel_cache.record_read_only_refusal();
   if (!request.is_answered()) request.reply_with_status(opcode, status);
 }
 

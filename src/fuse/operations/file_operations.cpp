@@ -14,6 +14,7 @@
 #include "fuse/page_cache/size_refresh.h"
 #include "fuse/page_cache/stale_pages.h"
 #include "fuse/page_cache/write_back.h"
+#include "fuse/permissions/export_membership.h"
 #include "protocol/permissions.h"
 
 namespace reelfs::fuse {
@@ -99,8 +100,10 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
     CO_RETURN_IF_ERROR(co_await drop_mapped_pages(request.get_state(), node));
     truncation.emplace(get_page_cache(request, node));
   }
-  CO_ASSIGN_OR_RETURN(auto file,
-                      co_await session.open_file(credentials, request.get_inode(node), options));
+  const bool may_use_cache = is_known_to_be_exported(
+      request, request.get_state().nodes.get_node(node).last_file_name.parent);
+  CO_ASSIGN_OR_RETURN(auto file, co_await session.open_file(credentials, request.get_inode(node),
+                                                            options, may_use_cache));
   truncation.reset();
   co_await refresh_opened_pages(request.get_state(), node, *file, options);
   if (options.truncates) {

@@ -32,6 +32,16 @@ bool is_thread_of_daemon(uint32_t thread_id) {
   return thread_id != 0 && tgkill(getpid(), static_cast<pid_t>(thread_id), 0) == 0;
 }
 
+uint64_t parse_request_id(const std::string& request) {
+  return parse_request_header(request.data()).unique;
+}
+
+bool interrupts_any_request(const std::string& request, const std::vector<std::string>& others) {
+  return parse_request_header(request.data()).opcode == FUSE_INTERRUPT &&
+         std::ranges::count(others, parse_request_body<fuse_interrupt_in>(request.data()).unique,
+                            parse_request_id) > 0;
+}
+
 }  // namespace
 
 RequestGate::LockWait::LockWait(RequestGate& gate, client::Interruption& interruption)
@@ -53,10 +63,9 @@ bool RequestGate::try_defer_request(std::string_view request) {
 
 // It precedes its INTERRUPT, whose id is one higher, and later requests for the lock.
 void RequestGate::repeat_request(std::string request) {
-  const uint64_t id = parse_request_header(request.data()).unique;
-  const auto position = std::ranges::find_if(deferred_requests_, [id](const std::string& other) {
-    return parse_request_header(other.data()).unique > id;
-  });
+  const uint64_t id = parse_request_id(request);
+  const auto position = std::ranges::find_if(
+      deferred_requests_, [id](const std::string& other) { return parse_request_id(other) > id; });
   deferred_requests_.insert(position, std::move(request));
   if (!is_draining_) scope_.spawn_task(dispatch_unless_draining());
 }
@@ -105,7 +114,15 @@ void RequestGate::dispatch_requests(bool (*is_selected)(uint32_t opcode)) {
     const uint32_t opcode = parse_request_header(request.data()).opcode;
     (is_selected(opcode) ? selected_requests : deferred_requests_).push_back(std::move(request));
   }
-  for (const std::string& request : selected_requests) kernel_.dispatch_saved_request(request);
+  for (std::string& request : selected_requests) {
+    // libfuse would keep the INTERRUPT of a request that is deferred again, and no successor would
+    // get it.
+    if (interrupts_any_request(request, deferred_requests_)) {
+      deferred_requests_.push_back(std::move(request));
+    } else {
+      kernel_.dispatch_saved_request(request);
+    }
+  }
 }
 
 }  // namespace reelfs::fuse

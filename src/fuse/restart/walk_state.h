@@ -90,10 +90,11 @@ void KernelCache::NodeUsage::transfer_state(auto& archive) {
 }
 
 void KernelCache::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive, (usages_, attribute_suspension_end_), state_, refills_, mode_,
-                          tracker_, entry_invalidator_, fill_thread_, running_fill_,
-                          next_usage_cleanup_time_, due_nodes_, prepared_directories_, is_filling_,
-                          is_paused_, progress_, poll_permits_, working_set_, tasks_);
+  REELFS_TRANSFER_MEMBERS(archive, (usages_, attribute_suspension_end_), state_, refills_,
+                          export_access_, mode_, tracker_, entry_invalidator_, fill_thread_,
+                          running_fill_, next_usage_cleanup_time_, due_nodes_,
+                          prepared_directories_, is_filling_, is_paused_, progress_, poll_permits_,
+                          working_set_, tasks_);
 }
 
 }  // namespace reelfs::fuse

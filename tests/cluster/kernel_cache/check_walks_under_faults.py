@@ -113,7 +113,7 @@ class FaultInjector:
     def inject_evict_session(self):
         for session in json.loads(self.run_reelfs("sessions", "--json")):
             if "worker" in json.dumps(session):
-                self.run_reelfs("evict", f"--session={session['id']}")
+                self.run_reelfs("evict", f"--session={session['session']}")
 
     def inject_starve_daemon(self):
         """Leaves one or all threads of the daemon only the idle time of a busy core."""

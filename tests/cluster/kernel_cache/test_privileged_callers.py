@@ -320,6 +320,17 @@ class InheritedDirectoryTest(SquashedMountTest):
     def test_override_capability_gives_no_right_in_a_uniform_tree(self):
         self.check_uniform_tree_gives_no_right("CAP_DAC_OVERRIDE")
 
+    @unittest.skipUnless(MODE == "full", "only an attribute timeout lets a search pass without a request")
+    @unittest.expectedFailure
+    def test_inherited_directory_leads_to_no_cached_subdirectory(self):
+        """See docs/known-issues.md."""
+        self.make_uniform_tree()
+        shot = self.open_as_owner("show/shot")
+        # A timeout can end before the call.
+        for _ in range(100):
+            self.wait_until_owner_finds_cached("show/shot/cache")
+            self.assertEqual(get_caller_errors("root", os.stat, "cache", shot), {"EACCES"})
+
     def test_no_caller_reaches_a_directory_with_more_rights_in_a_uniform_tree(self):
         self.make_uniform_tree()
         self.make_directories("show/shot/public")

@@ -3,7 +3,7 @@ import contextlib
 import os
 import time
 
-from cached_mount import CachedMountTest, open_and_close, wait_until
+from cached_mount import CachedMountTest, get_error_name, open_and_close, wait_until
 
 
 class RefillTest(CachedMountTest):
@@ -43,6 +43,18 @@ class RefillTest(CachedMountTest):
                 wait_until(are_all_cached)
             os.rename(self.remote / "wip/shot", self.remote / "final/shot")
             wait_until(lambda: os.getcwd() == str(self.local / "final/shot"))
+
+    def test_descriptor_of_a_cached_link_has_attributes_after_its_removal(self):
+        (self.remote / "latest").symlink_to(".")
+        link = self.local / "latest"
+        # Only its first fill must precede the open. A later lookup would record the attributes too.
+        wait_until(lambda: self.is_cached("."))
+        wait_until(lambda: self.count_replies(lambda: os.readlink(link)) == 0)
+        descriptor = self.open_local("latest", os.O_PATH | os.O_NOFOLLOW)
+        (self.remote / "latest").unlink()
+        # That fails once the servers have reclaimed the inode.
+        wait_until(lambda: time.sleep(0.2) or get_error_name(os.listxattr, f"/proc/self/fd/{descriptor}"))
+        self.assertEqual(os.fstat(descriptor).st_nlink, 0)
 
     def test_listing_keeps_the_attributes_cached(self):
         self.make_directories("python")

@@ -1,4 +1,5 @@
 // Mounts of an export, whose root is squashed and whose rules and location can change.
+#include <dirent.h>
 #include <gtest/gtest-spi.h>
 #include <linux/openat2.h>
 #include <sys/mount.h>
@@ -135,6 +136,23 @@ TEST_F(MountExportTest, ChangeOfRootSquashingAppliesToCachedFiles) {
   )sh"));
 }
 
+TEST_F(MountExportTest, CachedFileAndListingAreStaleAfterAnAncestorHasLeftTheExport) {
+  ASSERT_TRUE(mount_export(""));
+  ASSERT_TRUE(run_script(R"sh(
+    mkdir -p a/show/shot/frames; echo old >a/show/shot/frames/frame
+    # Outlasts the time for which a changed directory gets no lease.
+    for _ in {1..30}; do ls show/shot/frames; cat show/shot/frames/frame; sleep 0.1; done
+  )sh"));
+  const FileDescriptor directory = open_file("show/shot/frames", O_RDONLY);
+  const FileDescriptor frame = open_file("show/shot/frames/frame", O_PATH);
+  ASSERT_TRUE(run_script("cat show/shot/frames/frame; mv a/show/shot a/internal"));
+  const std::string path = fmt::format("/proc/self/fd/{}", frame.get_value());
+  EXPECT_FALSE(FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)).is_open());
+  std::array<char, 4096> entries;
+  EXPECT_EQ(get_error_number(getdents64(directory.get_value(), entries.data(), entries.size())),
+            ESTALE);
+}
+
 TEST_F(MountExportTest, WorkingDirectoryFollowsIntoAParentThatWasNotLookedUp) {
   ASSERT_TRUE(mount_export("--read-write"));
   EXPECT_TRUE(run_script(R"sh(
@@ -252,9 +270,9 @@ TEST_F(MountExportTest, KnownIssueRemountedReadOnlyMountStaysReadOnly) {
 }
 
 // The walks to `frame` make the kernel cache `shot`.
-TEST_F(MountExportTest, KnownIssueAccessReportsThatACachedDirectoryHasBecomeReadOnly) {
+TEST_F(MountExportTest, AccessReportsThatACachedDirectoryHasBecomeReadOnly) {
   ASSERT_TRUE(mount_export("--read-write"));
-  const Outcome outcome = run_script(R"sh(
+  EXPECT_TRUE(run_script(R"sh(
     mkdir -m 777 a/show/shot; install -m 666 /dev/null a/show/shot/frame
     reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1
     while touch show/shot/frame; do ((SECONDS < 60)); sleep 0.1; done
@@ -262,9 +280,20 @@ TEST_F(MountExportTest, KnownIssueAccessReportsThatACachedDirectoryHasBecomeRead
       if [[ -e show/shot/frame && -w show/shot ]]; then echo "shot is writable"; exit 1; fi
       sleep 0.01
     done'
-  )sh");
-  if (outcome) GTEST_SKIP() << "the kernel has cached no attributes of the directory";
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "shot is writable");
+  )sh"));
+}
+
+TEST_F(MountExportTest, AccessReportsThatACachedDirectoryIsReadOnlyWithoutAFailedChange) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir -m 777 a/show/shot
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1
+    setpriv --reuid 4001 bash -c 'for ((count = 0; count < 200; ++count)); do
+      ((SECONDS < 60)) || exit 1
+      if [[ -d show/shot && -w show/shot ]]; then count=0; fi
+      sleep 0.01
+    done'
+  )sh"));
 }
 
 TEST_F(MountExportTest, AccessReportsThatASnapshotIsReadOnly) {

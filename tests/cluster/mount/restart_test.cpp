@@ -106,6 +106,33 @@ TEST_F(MountRestartTest, BlockedLockCallsKeepWaitingAndCanBeInterrupted) {
   )sh"));
 }
 
+// The mkdir waits for the lease of a stopped daemon, so the drain dispatches its deferred requests.
+TEST_F(MountRestartTest, SignalDuringALongDrainEndsALockCall) {
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir stopped a/shot
+    reelfs mount --config cluster/client.toml --foreground stopped &
+    daemon=$!
+    trap 'kill -CONT $daemon; fusermount3 -uz stopped' EXIT
+    until mountpoint -q stopped; do sleep 0.05; done
+    exec 3>b/file
+    flock 3
+    waiters=()
+    for _ in {1..16}; do
+      perl -e '$SIG{USR1} = sub {}; open(F, "a/file") or die; exit(flock(F, 2) || !$!{EINTR})' 3>&- &
+      waiters+=($!)
+      until grep -q '^73 ' /proc/$!/syscall; do sleep 0.01; done
+    done
+    for _ in {1..100}; do test -d stopped/shot; sleep 0.02; done
+    kill -STOP $daemon
+    mkdir a/shot/frames 3>&- &
+    reelfs mount --restart a 3>&- &
+    restart=$!
+    for index in {15..0}; do sleep 0.05; kill -USR1 ${waiters[index]}; done
+    wait $restart
+    for process in ${waiters[@]}; do wait $process; done
+  )sh"));
+}
+
 TEST_F(MountRestartTest, PreviousDaemonGoesOnIfItsSuccessorFails) {
   EXPECT_TRUE(run_script(std::string(kInstalledMountScript) + R"sh(
     mv worker valid

@@ -1,0 +1,33 @@
+// The kernel answers access(2) from cached attributes. So directories get no attribute timeouts
+// while the export is read-only and the kernel's file system is not.
+#pragma once
+
+#include "runtime/task_scope.h"
+
+namespace reelfs::fuse {
+
+struct MountState;
+
+class ExportAccessWatcher {
+ public:
+  explicit ExportAccessWatcher(MountState& state) : state_(state) {}
+
+  [[nodiscard]] bool permits_attribute_timeouts() const { return !is_write_refused_; }
+  // Asks the servers in the background, unless the last time was recent.
+  void start_check_if_due();
+  // The servers have refused a request of the kernel with kReadOnly.
+  void record_refusal();
+  void stop_checks() { tasks_.cancel_tasks(); }
+
+ private:
+  Task<> check_write_access();
+
+  MountState& state_;
+  bool is_write_refused_ = false;
+  uint64_t refusal_count_ = 0;
+  // The maximum during a check.
+  TimePoint next_check_time_ = TimePoint::min();
+  TaskScope tasks_;
+};
+
+}  // namespace reelfs::fuse
