@@ -129,10 +129,10 @@ Task<Status> Compound::execute_next_operation() {
     output_.write_values(AttributeList());
     status = {};
   }
-  if (needs_announcement() && !metadata::has_transient_error(status)) {
-    services_.node.raised_timeouts.record_reply(digest_, has_nfs_status(status, NfsStatus::kDelay),
-                                                get_loop().get_time() - start_time_,
-                                                earlier_peak_latency_);
+  if (claim_ && needs_announcement() && !metadata::has_transient_error(status)) {
+    services_.node.raised_timeouts.record_reply(
+        {get_client(), digest_, arrival_time_}, has_nfs_status(status, NfsStatus::kDelay),
+        get_loop().get_time() - start_time_, earlier_peak_latency_);
   }
   if (claim_ && has_later_mutation() && is_resolution(opcode)) {
     status = co_await pin_resolution(std::move(status));

@@ -58,7 +58,8 @@ bool Compound::needs_announcement() const {
 
 Task<Status> Compound::log_pending_mutation(RequestId id, metadata::MutationTarget target) {
   const Duration timeout = services_.node.raised_timeouts.get_timeout(
-      digest_, get_opcode(call_.operations[index_]) == Opcode::kRename);
+      {get_client(), digest_, arrival_time_},
+      get_opcode(call_.operations[index_]) == Opcode::kRename);
   // The announcement and its fence would add to an overload.
   if (get_loop().get_time() >= arrival_time_ + timeout) co_return make_error(NfsStatus::kDelay);
   CO_ASSIGN_OR_RETURN(

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kTimeSamplingInterval = 100ms;
 constexpr Duration kInitialMutationTimeout = 250ms;
 constexpr Duration kMaximumMutationTimeout = 64s;
+// Linux repeats a request after at most 15 s.
+constexpr Duration kMaximumRepetitionDelay = 20s;
 constexpr size_t kMaximumRaisedTimeoutCount = 65536;
 
 }  // namespace
@@ -40,14 +42,17 @@ void RaisedTimeouts::RecentLatency::add_sample(Duration latency) {
   end_time_ = end_time;
 }
 
-Duration RaisedTimeouts::get_base_timeout(RequestDigest digest) const {
-  const auto position = raised_timeouts_.find(digest);
-  return position == raised_timeouts_.end() ? kInitialMutationTimeout : position->second;
+Duration RaisedTimeouts::get_base_timeout(const Attempt& attempt) const {
+  const auto position = raised_timeouts_.find({attempt.client, attempt.digest});
+  if (position == raised_timeouts_.end()) return kInitialMutationTimeout;
+  const Duration delay = attempt.arrival_time - position->second.refusal_time;
+  const bool may_be_repetition = delay >= Duration() && delay <= kMaximumRepetitionDelay;
+  return may_be_repetition ? position->second.timeout : kInitialMutationTimeout;
 }
 
-Duration RaisedTimeouts::get_timeout(RequestDigest digest, bool is_rename) const {
+Duration RaisedTimeouts::get_timeout(const Attempt& attempt, bool is_rename) const {
   const std::scoped_lock lock(mutex_);
-  return get_base_timeout(digest) +
+  return get_base_timeout(attempt) +
          2 * (is_rename ? peak_latency_ : sustained_latency_).get_value();
 }
 
@@ -56,16 +61,20 @@ Duration RaisedTimeouts::get_peak_latency() const {
   return peak_latency_.get_value();
 }
 
-void RaisedTimeouts::record_reply(RequestDigest digest, bool was_delayed, Duration latency,
+void RaisedTimeouts::record_reply(const Attempt& attempt, bool was_delayed, Duration latency,
                                   Duration earlier_peak_latency) {
   const std::scoped_lock lock(mutex_);
   peak_latency_.add_sample(latency);
   sustained_latency_.add_sample(std::min(latency, earlier_peak_latency));
-  const Duration timeout = get_base_timeout(digest);
-  raised_timeouts_.erase(digest);
+  const std::pair key{attempt.client, attempt.digest};
+  const Duration timeout = get_base_timeout(attempt);
+  if (const auto entry = raised_timeouts_.find(key); entry != raised_timeouts_.end()) {
+    if (was_delayed && attempt.arrival_time < entry->second.refusal_time) return;
+    raised_timeouts_.erase(entry);
+  }
   if (!was_delayed) return;
   if (raised_timeouts_.size() >= kMaximumRaisedTimeoutCount) raised_timeouts_.clear();
-  raised_timeouts_[digest] = std::min(2 * timeout, kMaximumMutationTimeout);
+  raised_timeouts_[key] = {std::min(2 * timeout, kMaximumMutationTimeout), get_loop().get_time()};
 }
 
 }  // namespace reelfs::nfs

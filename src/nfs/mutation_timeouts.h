@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <mutex>
+#include <utility>
 
 #include "base/time.h"
 #include "protocol/types.h"
@@ -41,14 +42,20 @@ class MutationTimeouts {
 // connections sends each repetition to another lane.
 class RaisedTimeouts {
  public:
+  struct Attempt {
+    SessionId client;
+    RequestDigest digest;
+    TimePoint arrival_time;
+  };
+
   // Doubles with each repetition of a request, so that a slow one finishes. It is also extended by
   // twice a recent latency, because repetitions would prolong an overload. Linux repeats a killed
   // rename anyway, so any latency counts for a rename. For other requests only a sustained one
   // does, or else a pause would admit the abandoned requests that have waited for its end.
-  [[nodiscard]] Duration get_timeout(RequestDigest digest, bool is_rename) const;
+  [[nodiscard]] Duration get_timeout(const Attempt& attempt, bool is_rename) const;
   [[nodiscard]] Duration get_peak_latency() const;
   // `earlier_peak_latency` is the result of get_peak_latency at the start of the request.
-  void record_reply(RequestDigest digest, bool was_delayed, Duration latency,
+  void record_reply(const Attempt& attempt, bool was_delayed, Duration latency,
                     Duration earlier_peak_latency);
 
  private:
@@ -63,11 +70,17 @@ class RaisedTimeouts {
     TimePoint end_time_;
   };
 
+  // Only an equal request that arrives after refusal_time can be the client's repetition.
+  struct RaisedTimeout {
+    Duration timeout{};
+    TimePoint refusal_time;
+  };
+
   // Requires mutex_.
-  [[nodiscard]] Duration get_base_timeout(RequestDigest digest) const;
+  [[nodiscard]] Duration get_base_timeout(const Attempt& attempt) const;
 
   mutable std::mutex mutex_;
-  absl::flat_hash_map<RequestDigest, Duration> raised_timeouts_;
+  absl::flat_hash_map<std::pair<SessionId, RequestDigest>, RaisedTimeout> raised_timeouts_;
   RecentLatency peak_latency_;
   // Was reached by two requests of which one ended before the other started.
   RecentLatency sustained_latency_;

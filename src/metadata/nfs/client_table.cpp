@@ -370,9 +370,8 @@ Task<Result<rpc::Empty>> ClientTable::handle_request(CompleteReclaimRequest requ
 Task<Result<rpc::Empty>> ClientTable::handle_request(CheckReclaimRequest request) {
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<rpc::Empty> {
-        const Client* const client = find_client(view, request.client);
-        if (client == nullptr) return make_error(ErrorCode::kSessionExpired);
-        if (client->row.has_completed_reclaim) return make_error(NfsStatus::kNoGrace);
+        if (find_client(view, request.client) == nullptr)
+          return make_error(ErrorCode::kSessionExpired);
         // After this status Linux fails the descriptors of the open, instead of opening it anew.
         if ((request.share_access & kNfsShareWrite) != 0 &&
             !ReclaimTable::contains_inode(view, find_boot(request.client).value(), request.inode)) {

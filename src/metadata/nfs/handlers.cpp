@@ -48,8 +48,8 @@ Task<Result<Bytes>> record_first_result(ShardLeader& leader, PinResultRequest re
 void register_handlers(MetadataService& service) {
   register_table_handlers<&LeaderState::get_clients, LoadSessionRequest, RenewSessionsRequest,
                           CheckpointSlotRequest, UpdateCallbackStateRequest,
-                          DestroyNfsSessionRequest, DestroyClientRequest, CheckReclaimRequest>(
-      service);
+                          DestroyNfsSessionRequest, DestroyClientRequest, CompleteReclaimRequest,
+                          CheckReclaimRequest>(service);
   register_table_handlers<
       &LeaderState::get_opens, AddOpenRequest, FailOpenRequest, AdmitReopeningRequest,
       CheckShareRequest, ResolveShareCheckRequest, ReleaseShareRequest, DowngradeOpenRequest,
@@ -58,7 +58,6 @@ void register_handlers(MetadataService& service) {
   register_table_handlers<&LeaderState::get_pending_mutations, CreateNfsSessionRequest,
                           AttachConnectionRequest, AnnounceMutationRequest>(service);
   service.register_handler(&call_leader_state<ExchangeIdRequest>);
-  service.register_handler(&call_leader_state<CompleteReclaimRequest>);
   service.register_handler(&read_remover);
   service.register_handler(&record_first_result);
 }

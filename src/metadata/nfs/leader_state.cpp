@@ -23,19 +23,12 @@ Task<Result<ExchangeIdResponse>> LeaderState::handle_request(ExchangeIdRequest r
   co_return response;
 }
 
-Task<Result<rpc::Empty>> LeaderState::handle_request(CompleteReclaimRequest request) {
-  CO_RETURN_IF_ERROR(co_await clients_.handle_request(request));
-  if (const std::optional<BootId> boot = clients_.find_boot(request.id.session))
-    CO_RETURN_IF_ERROR(co_await reclaims_.erase_boot(*boot));
-  co_return rpc::Empty();
-}
-
 Task<Status> LeaderState::run_purges() {
   while (true) {
     co_await sleep_for(leader_.get_options().sessions.tick_interval);
     CO_RETURN_IF_ERROR(co_await opens_.purge_reservations());
     CO_RETURN_IF_ERROR(co_await purge_ended_clients());
-    CO_RETURN_IF_ERROR(co_await reclaims_.erase_expired_boots());
+    CO_RETURN_IF_ERROR(co_await reclaims_.erase_expired_rows());
   }
 }
 
@@ -50,6 +43,12 @@ Task<Status> LeaderState::purge_ended_clients() {
   co_return Status();
 }
 
+bool LeaderState::is_state_fenced(storage::View& view, SessionId client,
+                                  const NfsStateId& state) const {
+  const std::optional<BootId> boot = clients_.find_boot(client);
+  return boot && ReclaimTable::is_state_fenced(view, *boot, state);
+}
+
 void LeaderState::update_reclaim_table(storage::View& view, SessionId client, InodeId inode,
                                        const FileStates& states) {
   const std::optional<BootId> boot = clients_.find_boot(client);
@@ -57,6 +56,11 @@ void LeaderState::update_reclaim_table(storage::View& view, SessionId client, In
   if (states.may_hold_locks()) {
     // A client of this boot that ended earlier may have left a row.
     reclaims_.erase_inode(view, *boot, inode);
+    if (leader_.get_router().get_map().feature_version < kFeatureVersion5) return;
+    if (states.has_open(kNfsShareWrite)) reclaims_.fence_state(view, *boot, {.inode = inode});
+    for (const OpenState& open : states.opens) {
+      if ((open.mode.access & kNfsShareWrite) != 0) reclaims_.fence_state(view, *boot, open.id);
+    }
   } else if (states.has_open(kNfsShareWrite) &&
              leader_.get_router().get_map().feature_version >= kFeatureVersion4) {
     reclaims_.add_inode(view, *boot, inode);

@@ -15,7 +15,7 @@ class LeaderState {
               session::SessionRegistry& registry)
       : leader_(leader),
         registry_(registry),
-        opens_(leader, registry),
+        opens_(leader, registry, std::bind_front(&LeaderState::is_state_fenced, this)),
         clients_(leader, registry, opens_),
         pending_mutations_(leader, directory_router, clients_) {}
 
@@ -24,7 +24,6 @@ class LeaderState {
 
   // Answers when the ReclaimTable includes the opens of the machine's ended clients.
   Task<Result<ExchangeIdResponse>> handle_request(ExchangeIdRequest request);
-  Task<Result<rpc::Empty>> handle_request(CompleteReclaimRequest request);
 
   ClientTable& get_clients() { return clients_; }
   OpenTable& get_opens() { return opens_; }
@@ -33,6 +32,7 @@ class LeaderState {
  private:
   Task<Status> run_purges();
   Task<Status> purge_ended_clients();
+  bool is_state_fenced(storage::View& view, SessionId client, const NfsStateId& state) const;
   void update_reclaim_table(storage::View& view, SessionId client, InodeId inode,
                             const FileStates& states);
 

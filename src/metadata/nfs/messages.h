@@ -166,8 +166,8 @@ struct CompleteReclaimRequest {
   RequestId id;
 };
 
-// Fails with NFS4ERR_NO_GRACE after CompleteReclaimRequest, and with NFS4ERR_IO if share_access
-// includes writing and the ReclaimTable lacks `inode`. From feature version 4.
+// Fails with NFS4ERR_IO if share_access includes writing and the ReclaimTable lacks `inode`. It may
+// follow the CompleteReclaimRequest of another mount of the machine. From feature version 4.
 struct CheckReclaimRequest {
   static constexpr MethodId kMethod{600};
   using Response = rpc::Empty;
@@ -367,7 +367,8 @@ struct CloseOpenRequest {
   NfsStateId state;
 };
 
-// Returns, for each open or lock state, the share access of its open.
+// Returns, for each open or lock state, the share access of its open. A fenced state (see
+// ReclaimTable) has NFS4ERR_IO.
 struct CheckStatesRequest {
   static constexpr MethodId kMethod{516};
   using Response = std::vector<Result<uint32_t>>;

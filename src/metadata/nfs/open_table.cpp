@@ -120,6 +120,16 @@ Task<std::invoke_result_t<Change&, FileStates&>> OpenTable::change_states(Reques
   });
 }
 
+template <typename T>
+Result<T> OpenTable::apply_fence(storage::View& view, SessionId client, const NfsStateId& state,
+                                 Result<T> result) const {
+  if (!result && find_nfs_status(result.error()) == NfsStatus::kBadStateId &&
+      is_state_fenced_(view, client, state)) {
+    return make_error(NfsStatus::kIoError);
+  }
+  return result;
+}
+
 bool OpenTable::is_reserved(InodeId inode) const {
   const auto position = reservations_.lower_bound({inode, 0});
   return position != reservations_.end() && position->first.first == inode;
@@ -209,8 +219,9 @@ Task<Result<CheckStatesRequest::Response>> OpenTable::handle_request(CheckStates
         }
         CheckStatesRequest::Response accesses;
         for (const NfsStateId& state : request.states) {
-          accesses.push_back(
-              load_states(view, {state.inode, request.client}).get_share_access(state));
+          accesses.push_back(apply_fence(
+              view, request.client, state,
+              load_states(view, {state.inode, request.client}).get_share_access(state)));
         }
         return accesses;
       });
@@ -218,7 +229,9 @@ Task<Result<CheckStatesRequest::Response>> OpenTable::handle_request(CheckStates
 
 Task<Result<LockTarget>> OpenTable::handle_request(PrepareLockRequest request) {
   return mutate_client_state(leader_, registry_, request.id, [this, request](storage::View& view) {
-    return load_states(view, {request.state.inode, request.id.session}).prepare_lock(request);
+    const SessionId client = request.id.session;
+    return apply_fence(view, client, request.state,
+                       load_states(view, {request.state.inode, client}).prepare_lock(request));
   });
 }
 

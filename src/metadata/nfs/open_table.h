@@ -23,8 +23,12 @@ namespace reelfs::metadata::nfs {
 // and only the opens of a marked inode are compared with those of the other shards.
 class OpenTable {
  public:
-  OpenTable(LeaderContext& leader, const session::SessionRegistry& registry)
-      : leader_(leader), registry_(registry) {}
+  // True if the state belongs to an ended client of the same machine; see ReclaimTable.
+  using FencePredicate = std::function<bool(storage::View&, SessionId, const NfsStateId&)>;
+
+  OpenTable(LeaderContext& leader, const session::SessionRegistry& registry,
+            FencePredicate is_state_fenced)
+      : leader_(leader), registry_(registry), is_state_fenced_(std::move(is_state_fenced)) {}
 
   Task<Status> load_indexes();
   // Runs in the step that erases the states of a client on an inode, after its last read.
@@ -66,10 +70,16 @@ class OpenTable {
   template <typename Change>
   Task<std::invoke_result_t<Change&, FileStates&>> change_states(RequestId id, InodeId inode,
                                                                  Change change);
+  // Returns `result`, or NFS4ERR_IO for a fenced state. After NFS4ERR_BAD_STATEID, Linux would open
+  // the file anew.
+  template <typename T>
+  Result<T> apply_fence(storage::View& view, SessionId client, const NfsStateId& state,
+                        Result<T> result) const;
   [[nodiscard]] bool is_reserved(InodeId inode) const;
 
   LeaderContext& leader_;
   const session::SessionRegistry& registry_;
+  FencePredicate is_state_fenced_;
   // The keys of the rows, as proposed. An open therefore never reads the disk for an absent row.
   absl::btree_set<Hold> holds_;
   absl::btree_map<SessionId, size_t> file_counts_;

@@ -1,8 +1,6 @@
 #include "metadata/nfs/reclaim_table.h"
 
-#include <algorithm>
-#include <vector>
-
+#include "base/hash.h"
 #include "metadata/leader_context.h"
 
 namespace reelfs::metadata::nfs {
@@ -10,64 +8,87 @@ namespace {
 
 constexpr size_t kReclaimRowsPerErasureStep = 512;
 
-Key make_reclaim_key(BootId boot, InodeId inode) {
-  return {Table::kNfsReclaimableOpen, boot.value, inode.value};
-}
-
 }  // namespace
+
+ReclaimTable::RowId ReclaimTable::make_state_row_id(BootId boot, const NfsStateId& state) {
+  return {~boot.value,
+          compute_keyed_hash({}, fmt::format("{} {}", state.inode.value, state.number))};
+}
 
 Task<Status> ReclaimTable::load_index() {
   return leader_.visit_table(Table::kNfsReclaimableOpen, [this](const storage::Row& row) {
-    Boot& boot = boots_[BootId(Key::parse_integer(row.key, 0))];
-    boot.end_time = std::max(boot.end_time, storage::decode_row<WallTime>(row.value));
-    boot.inodes.emplace(Key::parse_integer(row.key, 1));
-    ++row_count_;
+    index_row({Key::parse_integer(row.key, 0), Key::parse_integer(row.key, 1)},
+              storage::decode_row<WallTime>(row.value));
   });
 }
 
-void ReclaimTable::add_inode(storage::View& view, BootId boot, InodeId inode) {
+void ReclaimTable::index_row(RowId id, WallTime end_time) {
+  WallTime& indexed_time = end_times_by_group_[id.group][id.member];
+  rows_by_end_time_.erase({std::exchange(indexed_time, end_time), id});
+  rows_by_end_time_.emplace(end_time, id);
+}
+
+void ReclaimTable::add_row(storage::View& view, RowId id) {
   const session::Options& options = leader_.get_options().sessions;
-  if (row_count_ >= options.nfs_reclaim_limit_per_shard) return;
-  Boot& entry = boots_[boot];
-  if (entry.inodes.size() >= options.nfs_reclaim_limit_per_client) return;
-  entry.end_time = leader_.get_time();
-  if (entry.inodes.insert(inode).second) ++row_count_;
-  view.put_row(make_reclaim_key(boot, inode), entry.end_time);
+  const auto group = end_times_by_group_.find(id.group);
+  const bool has_group = group != end_times_by_group_.end();
+  if (!has_group || !group->second.contains(id.member)) {
+    if (has_group && group->second.size() >= options.nfs_reclaim_limit_per_client) return;
+    // The oldest row is the least likely to be needed, because rows outlast their reclaims.
+    if (rows_by_end_time_.size() >= options.nfs_reclaim_limit_per_shard)
+      erase_row(view, rows_by_end_time_.begin()->second);
+  }
+  const WallTime end_time = leader_.get_time();
+  index_row(id, end_time);
+  view.put_row(make_row_key(id), end_time);
+}
+
+void ReclaimTable::erase_row(storage::View& view, RowId id) {
+  const auto group = end_times_by_group_.find(id.group);
+  if (group == end_times_by_group_.end()) return;
+  const auto member = group->second.find(id.member);
+  if (member == group->second.end()) return;
+  rows_by_end_time_.erase({member->second, id});
+  group->second.erase(member);
+  if (group->second.empty()) end_times_by_group_.erase(group);
+  view.erase_row(make_row_key(id));
+}
+
+void ReclaimTable::add_inode(storage::View& view, BootId boot, InodeId inode) {
+  add_row(view, {boot.value, inode.value});
 }
 
 void ReclaimTable::erase_inode(storage::View& view, BootId boot, InodeId inode) {
-  const auto position = boots_.find(boot);
-  if (position == boots_.end() || position->second.inodes.erase(inode) == 0) return;
-  if (position->second.inodes.empty()) boots_.erase(position);
-  --row_count_;
-  view.erase_row(make_reclaim_key(boot, inode));
+  erase_row(view, {boot.value, inode.value});
+}
+
+void ReclaimTable::fence_state(storage::View& view, BootId boot, const NfsStateId& state) {
+  add_row(view, make_state_row_id(boot, state));
 }
 
 bool ReclaimTable::contains_inode(storage::View& view, BootId boot, InodeId inode) {
-  return view.get_value(make_reclaim_key(boot, inode)).has_value();
+  return view.get_value(make_row_key({boot.value, inode.value})).has_value();
 }
 
-Task<Status> ReclaimTable::erase_boot(BootId boot) {
-  const auto erase_page = [&](storage::View& view) -> Status {
-    for (size_t count = 0; count < kReclaimRowsPerErasureStep && boots_.contains(boot); ++count)
-      erase_inode(view, boot, *boots_.at(boot).inodes.begin());
-    return {};
-  };
-  while (boots_.contains(boot)) {
-    CO_RETURN_IF_ERROR(co_await leader_.get_leadership().execute_step(erase_page));
-  }
-  co_return Status();
+bool ReclaimTable::is_state_fenced(storage::View& view, BootId boot, const NfsStateId& state) {
+  return view.get_value(make_row_key(make_state_row_id(boot, state))).has_value();
 }
 
-Task<Status> ReclaimTable::erase_expired_boots() {
-  if (boots_.empty()) co_return Status();
+Task<Status> ReclaimTable::erase_expired_rows() {
+  if (rows_by_end_time_.empty()) co_return Status();
   const WallTime earliest_end_time =
       leader_.get_time() - leader_.get_options().sessions.nfs_reclaim_timeout;
-  std::vector<BootId> expired;
-  for (const auto& [id, boot] : boots_) {
-    if (boot.end_time < earliest_end_time) expired.push_back(id);
+  const auto has_expired_row = [&] {
+    return !rows_by_end_time_.empty() && rows_by_end_time_.begin()->first < earliest_end_time;
+  };
+  const auto erase_page = [&](storage::View& view) -> Status {
+    for (size_t count = 0; count < kReclaimRowsPerErasureStep && has_expired_row(); ++count)
+      erase_row(view, rows_by_end_time_.begin()->second);
+    return {};
+  };
+  while (has_expired_row()) {
+    CO_RETURN_IF_ERROR(co_await leader_.get_leadership().execute_step(erase_page));
   }
-  for (const BootId id : expired) CO_RETURN_IF_ERROR(co_await erase_boot(id));
   co_return Status();
 }
 

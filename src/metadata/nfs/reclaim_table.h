@@ -3,7 +3,11 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <utility>
+
 #include "base/time.h"
+#include "metadata/keys.h"
+#include "protocol/nfs_types.h"
 #include "protocol/types.h"
 #include "runtime/task.h"
 #include "storage/view.h"
@@ -20,32 +24,48 @@ using BootId = StrongId<struct BootIdTag, uint64_t>;
 
 // The inodes that ended clients had open for writing without a lock. A machine may reclaim an open
 // for writing only on these, because another client may have taken any lock since. Erasing a row is
-// therefore always safe, and the table is bounded in size and in time.
+// therefore always safe, and the table is bounded in size and in time. No request tells that a
+// machine has finished its reclaims, because each of its mounts may recover separately.
+//
+// The table also has the fenced states: the opens for writing of the inodes that were locked. A
+// machine still uses such a state id if its reclaim has timed out. The number 0 stands for the
+// anonymous state id.
 class ReclaimTable {
  public:
   explicit ReclaimTable(LeaderContext& leader) : leader_(leader) {}
 
   Task<Status> load_index();
 
-  // These two are parts of a step, after its last read. add_inode does nothing at a size limit.
+  // These three are parts of a step, after its last read. At the client's limit no row is added,
+  // and at the shard's limit the oldest is erased.
   void add_inode(storage::View& view, BootId boot, InodeId inode);
   void erase_inode(storage::View& view, BootId boot, InodeId inode);
+  void fence_state(storage::View& view, BootId boot, const NfsStateId& state);
   static bool contains_inode(storage::View& view, BootId boot, InodeId inode);
+  static bool is_state_fenced(storage::View& view, BootId boot, const NfsStateId& state);
 
-  Task<Status> erase_boot(BootId boot);
-  // Erases the boots whose last client ended more than nfs_reclaim_timeout ago.
-  Task<Status> erase_expired_boots();
+  // Erases the rows whose client ended more than nfs_reclaim_timeout ago.
+  Task<Status> erase_expired_rows();
 
  private:
-  struct Boot {
-    WallTime end_time;
-    absl::btree_set<InodeId> inodes;
+  // The two integers of a row's key. nfs_reclaim_limit_per_client applies to each `group`.
+  struct RowId {
+    uint64_t group = 0;
+    uint64_t member = 0;
+
+    friend auto operator<=>(const RowId&, const RowId&) = default;
   };
 
+  static RowId make_state_row_id(BootId boot, const NfsStateId& state);
+  static Key make_row_key(RowId id) { return {Table::kNfsReclaimableOpen, id.group, id.member}; }
+  void index_row(RowId id, WallTime end_time);
+  void add_row(storage::View& view, RowId id);
+  void erase_row(storage::View& view, RowId id);
+
   LeaderContext& leader_;
-  // Equal to the rows as proposed.
-  absl::btree_map<BootId, Boot> boots_;
-  size_t row_count_ = 0;
+  // Both equal the rows as proposed.
+  absl::btree_map<uint64_t, absl::btree_map<uint64_t, WallTime>> end_times_by_group_;
+  absl::btree_set<std::pair<WallTime, RowId>> rows_by_end_time_;
 };
 
 }  // namespace reelfs::metadata::nfs

@@ -59,6 +59,17 @@ Task<Result<std::optional<OpenToken>>> authorize_write(Compound& compound, NfsSt
   co_return std::nullopt;
 }
 
+Task<Status> fence_anonymous_write(Compound& compound, NfsStateId state) {
+  if (state != kAnonymousStateId || compound.get_map().feature_version < kFeatureVersion5)
+    co_return Status();
+  state.inode = compound.current_file->handle.inode;
+  const Result<uint32_t> access = co_await fetch_share_access(compound, state);
+  if (!access && !is_final_refusal(access)) co_return make_error(access.error());
+  if (has_nfs_status(access, NfsStatus::kIoError))
+    compound.defer_refusal(make_error(access.error()));
+  co_return Status();
+}
+
 Task<Status> execute_operation(Compound& compound, const ReadOperation& operation) {
   CO_ASSIGN_OR_RETURN(const FileHandle file, compound.get_current_regular_file());
   ReadRequest request{.credentials = compound.get_credentials(),
@@ -84,6 +95,7 @@ Task<Status> execute_operation(Compound& compound, const WriteOperation& operati
       .data = compound.share_bytes(operation.data.substr(0, kMaximumTransferSize))};
   const auto length = static_cast<uint32_t>(request.data.size());
   CO_ASSIGN_OR_RETURN(request.token, co_await authorize_write(compound, operation.state));
+  CO_RETURN_IF_ERROR(co_await fence_anonymous_write(compound, operation.state));
   request.id = compound.make_request_id(OperationPhase::kExecute);
   CO_ASSIGN_OR_RETURN(const WriteResponse response,
                       co_await compound.call_gateway(std::move(request)));

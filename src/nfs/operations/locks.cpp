@@ -149,10 +149,7 @@ Task<Status> execute_operation(Compound& compound, const LockOperation& operatio
                       make_file_lock(compound, operation.type, operation.offset, operation.length));
   // The locks of an ended client are lost. After NFS4ERR_NO_GRACE, Linux would stop reclaiming, and
   // open its remaining files anew, also those that it must not write.
-  if (operation.is_reclaim) {
-    co_return make_error(compound.get_session().has_completed_reclaim() ? NfsStatus::kNoGrace
-                                                                        : NfsStatus::kBadReclaim);
-  }
+  if (operation.is_reclaim) co_return make_error(NfsStatus::kBadReclaim);
   home::PrepareLockRequest preparation{.state = operation.state};
   if (operation.is_new_owner) {
     preparation.new_owner = hash_state_owner(compound.get_map(), operation.owner);

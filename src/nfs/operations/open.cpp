@@ -118,14 +118,17 @@ class OpenExecution {
   Task<Status> check_reclaim_is_complete() {
     CO_ASSIGN_OR_RETURN(const auto session, co_await compound_.get_services().sessions.load_session(
                                                 compound_.get_session().get_record().id));
-    co_return session->has_completed_reclaim() ? Status() : make_error(NfsStatus::kGrace);
+    if (session->has_completed_reclaim()) co_return Status();
+    // Linux suspends its reclaims after a timeout. This flag starts its state manager again.
+    if (session->get_record().callbacks) compound_.report_missing_back_channel();
+    co_return make_error(NfsStatus::kGrace);
   }
 
   // State survives the failure of a node, so a machine reclaims only the opens of an ended client.
   Task<Result<rpc::Empty>> check_reclaim(InodeId inode) {
     if (compound_.get_map().feature_version < kFeatureVersion4)
       co_return make_error(NfsStatus::kNoGrace);
-    // A resend may follow RECLAIM_COMPLETE.
+    // A row may expire before a resend.
     co_return co_await compound_.record_first_result(co_await compound_.call_home(
         home::CheckReclaimRequest{compound_.get_client(), inode, mode_.access}));
   }
@@ -262,7 +265,14 @@ class OpenExecution {
 
   // To execute a file, a client opens it for reading.
   [[nodiscard]] Status check_permissions(const Attributes& attributes) const {
-    if (requests_change()) RETURN_IF_ERROR(compound_.check_access(attributes, kAccessWrite));
+    if (operation_.claim == Claim::kReclaim) {
+      // The mode may never have allowed the open, or may have changed since. check_reclaim has
+      // found the machine's open for writing, and an owner could change the mode.
+      if (requests_change()) RETURN_IF_ERROR(compound_.check_export_is_writable());
+      if (compound_.get_credentials().user == attributes.user) return {};
+    } else if (requests_change()) {
+      RETURN_IF_ERROR(compound_.check_access(attributes, kAccessWrite));
+    }
     if ((mode_.access & kNfsShareRead) == 0 || compound_.check_access(attributes, kAccessExecute))
       return {};
     return compound_.check_access(attributes, kAccessRead);

@@ -13,6 +13,7 @@ Task<Status> change_allocation(Compound& compound, const AllocateOperation& rang
                           .keeps_size = is_hole,
                           .zeroes_range = is_hole};
   CO_ASSIGN_OR_RETURN(request.token, co_await authorize_write(compound, range.state));
+  CO_RETURN_IF_ERROR(co_await fence_anonymous_write(compound, range.state));
   request.id = compound.make_request_id(OperationPhase::kExecute);
   CO_ASSIGN_OR_RETURN(compound.current_file->attributes,
                       co_await compound.call_gateway(std::move(request)));

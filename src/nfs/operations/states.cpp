@@ -62,7 +62,9 @@ Task<Status> execute_operation(Compound& compound, const TestStateIdsOperation& 
                                                compound.get_client(), operation.states}));
   TestStateIdsOperation::Response statuses;
   for (const Result<uint32_t>& access : accesses) {
-    statuses.push_back(access ? NfsStatus::kOk : convert_to_nfs_status(access.error()));
+    const NfsStatus status = access ? NfsStatus::kOk : convert_to_nfs_status(access.error());
+    // The status of a fenced state is not among those of TEST_STATEID.
+    statuses.push_back(status == NfsStatus::kIoError ? NfsStatus::kBadStateId : status);
   }
   compound.get_output().write_values(statuses);
   co_return Status();

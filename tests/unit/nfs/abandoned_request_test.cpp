@@ -54,6 +54,15 @@ TEST_F(NfsAbandonedRequest, DoesNotRunAfterWaitingInTheSocketOfAPausedNode) {
   expect_intact_frame();
 }
 
+TEST_F(NfsAbandonedRequest, EqualRequestsDoNotRaiseEachOthersTimeout) {
+  set_first_node_paused(true);
+  for (int count = 0; count < 7; ++count)
+    nfs_.send_record(nfs_.make_call(PutRootHandleOperation(), RemoveOperation{"frame"}).record);
+  simulator_.run_for(2s);
+  set_first_node_paused(false);
+  expect_intact_frame();
+}
+
 TEST_F(NfsAbandonedRequest, DoesNotRunAfterAPauseHasSlowedAnotherRequest) {
   native_.create_file(kRootInode, "other");
   nfs_.send_record(nfs_.make_call(PutRootHandleOperation(), RemoveOperation{"other"}).record);
