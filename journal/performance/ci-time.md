@@ -104,3 +104,19 @@ The whole run had 529 CPU minutes. An edit in `src/fuse/operations` now rebuilds
 ## An unexplained timeout
 
 `DiskThatAnotherProgramFillsCausesNoError` timed out once in nine runs, at daf40ff9 on a busy machine. Its NFS client's node had logged that most shards had no reachable leader. It was not traced.
+
+## A dependable run instead of a fast one
+
+CI refused three submissions in a row, twice for one test of about 2,000. The aim of 15 minutes is withdrawn; 35 are acceptable.
+
+- Sixteen cluster tests ran at once, beside the simulations, and each sized its lanes for all 32 cores. A guest, a starved thread and a `SCHED_FIFO` spinner each pinned themselves to the CPU
+  on which they happened to run, so two tests could share one.
+- Cluster tests shared the host's mount namespace. A test that created another one copied the others' FUSE mounts, which kept their daemons alive (by reading).
+
+The tests of real processes now run in a second phase, with `PROCESSOR_AFFINITY` and four CPUs each. `ClusterFixture::start_cluster` passes the lane counts of a machine with 32 cores.
+The few tests that call `reelfs cluster start` themselves without lane counts now get one lane of each kind. Each case has a mount namespace and a subreaper. A PID namespace was rejected, because it turns the kernel cache off.
+
+With the preset `dev`, six at a time, and a load average of 55 to 100 from other work, 449 such tests passed in 753 s and one `race` test was skipped. All 38 cases of `tests/known_bugs` then passed three times in a row.
+
+**Not done.** The `race` cases still depend on timing, although a miss cannot fail the run. The `until` loops of the shell scripts have only the script's timeout.
+A failure of `server_test/0` in a refused submission left no log. Its cases are simulations, and it did not recur.
