@@ -14,7 +14,7 @@ std::string format_scenario_command(const std::filesystem::path& directory, std:
   return fmt::format(
       "REELFS_CONFIG={0}/cluster/client.toml REELFS_SQUASHED_CONFIG={0}/worker/client.toml "
       "REELFS_CACHE_MODE={1} DELAYED_MESSAGE_LIBRARY={2} PYTHONPATH={3}/tests/cluster/kernel_cache "
-      "python3 -B -m unittest -v {4}",
+      "python3 -B -m unittest -v --failfast {4}",
       directory.string(), mode, DELAYED_MESSAGE_LIBRARY, REELFS_SOURCE_DIRECTORY, module);
 }
 

@@ -1,6 +1,7 @@
 // A library for LD_PRELOAD that delays one message of a mount daemon to the kernel. If the
 // directory REELFS_DELAY_DIRECTORY has the file "delay-LENGTH", the next message of that length
-// renames it to "delayed", and is sent when that file has been removed.
+// renames it to "delayed", and is sent when that file has been removed. That skips the replies with
+// a timeout, which the daemon can request from itself at any time.
 //
 // The write of a reply returns at once, as if its caller had been woken and got no CPU time.
 //
@@ -47,6 +48,12 @@ bool has_attribute_timeout(const fuse_out_header& header, const iovec& body) {
          static_cast<const fuse_entry_out*>(body.iov_base)->attr_valid_nsec != 0;
 }
 
+bool has_any_timeout(const fuse_out_header& header, const iovec& body) {
+  return has_attribute_timeout(header, body) ||
+         (header.unique != 0 && body.iov_len == sizeof(fuse_entry_out) &&
+          static_cast<const fuse_entry_out*>(body.iov_base)->entry_valid_nsec != 0);
+}
+
 bool claim_entry_delay(const iovec& body) {
   if (body.iov_len != sizeof(fuse_entry_out)) return false;
   const auto& entry = *static_cast<const fuse_entry_out*>(body.iov_base);
@@ -65,7 +72,8 @@ extern "C" ssize_t writev(int descriptor, const iovec* buffers, int buffer_count
         buffer_count == 2 &&
         ((has_attribute_timeout(header, buffers[1]) && claim_delay("delay-fill")) ||
          claim_entry_delay(buffers[1]));
-    if (is_fill || claim_delay("delay-" + std::to_string(header.len))) {
+    const bool has_timeout = buffer_count == 2 && has_any_timeout(header, buffers[1]);
+    if (is_fill || (!has_timeout && claim_delay("delay-" + std::to_string(header.len)))) {
       std::string message;
       for (int index = 0; index < buffer_count; ++index) {
         message.append(static_cast<const char*>(buffers[index].iov_base), buffers[index].iov_len);

@@ -46,6 +46,8 @@ class MountDelayedMessageTest : public MountSemanticsTest {
     EXPECT_TRUE(open_file(format_delay_name(body_length)).is_open());
     auto completion = std::async(std::launch::async, call);
     EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("delayed")); }));
+    // After a failure, nothing would release a later message.
+    std::filesystem::remove(get_path(format_delay_name(body_length)));
     return completion;
   }
 

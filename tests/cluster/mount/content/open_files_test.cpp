@@ -1,4 +1,5 @@
 // Open files of a mount: their publication, their mappings, and the replacement of their session.
+#include <absl/strings/str_join.h>
 #include <sys/mman.h>
 #include <sys/statvfs.h>
 
@@ -170,53 +171,73 @@ TEST_F(MountOpenFilesTest, EvictionDropsOnlyUnusedInodes) {
 
 class MountOlderKernelTest : public LinuxGuestFixture {
  protected:
-  // Runs the tests of this program that match `filter` in the guest.
-  void run_guest_tests(std::string_view filter, int test_count) {
+  // Runs the tests of this program with `names` in the guest.
+  void run_guest_tests(const std::vector<std::string>& names) {
 #if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
     GTEST_SKIP() << "the sanitizers do not work in a Linux guest";
 #endif
-    EXPECT_TRUE(
-        run_script(fmt::format(R"sh(
+    EXPECT_TRUE(run_script(fmt::format(R"sh(
       "$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --memory 2048 sh -ec '
         modprobe fuse
         TMPDIR=/mnt "{}" --gtest_filter="{}"'
     )sh",
-                               std::filesystem::read_symlink("/proc/self/exe").native(), filter),
-                   fmt::format("[  PASSED  ] {} tests", test_count)));
+                                       std::filesystem::read_symlink("/proc/self/exe").native(),
+                                       absl::StrJoin(names, ":")),
+                           fmt::format("[  PASSED  ] {} tests", names.size())));
   }
 };
 
 // On Linux 6.1, munmap returns before its write-backs are answered.
 TEST_F(MountOlderKernelTest, OpenFilesOfAMountWorkOnAnOlderKernel) {
-  run_guest_tests(
-      "MountOpen*.RenameWaits*:MountOpen*.Eviction*:MountOpen*.Anonymous*:"
-      "*.ReplyToAStarvedSetattr*:*HasRefilled*",
-      5);
+  run_guest_tests({"MountOpenFilesTest.RenameWaitsForMoreWriteBacksThanTheKernelSendsAtOnce",
+                   "MountOpenFilesTest.AnonymousFileIsPublishedByALink",
+                   "MountOpenFilesTest.EvictionDropsOnlyUnusedInodes",
+                   "MountSizeOrderTest.ReplyToAStarvedSetattrDoesNotLowerTheSize",
+                   "MountSplitWriteTest.WriterReadsItsWriteAfterAnotherThreadHasRefilledThePage"});
 }
 
 TEST_F(MountOlderKernelTest, WriteBacksWorkOnAnOlderKernel) {
-  run_guest_tests("MountMapping*.*WriteBack*", 4);
+  run_guest_tests({"MountMappingTest.WriteBackKeepsTheRecordThatAnotherMountHasLocked",
+                   "MountMappingTest.KnownIssueWriteBackWithoutALockKeepsTheBytesOfAnotherMount",
+                   "MountMappingTest.WriteBackKeepsAWriteThatBypassedItsPage",
+                   "MountMappingTest.WriteBackDoesNotUndoATruncatingOpen"});
 }
 
 TEST_F(MountOlderKernelTest, MappingsWorkOnAnOlderKernel) {
-  run_guest_tests("MountMapping*-*WriteBack*", 5);
+  run_guest_tests({"MountMappingTest.UnlockAndDowngradeCommitTheStores",
+                   "MountMappingTest.StoresAreNotReportedAsHoles",
+                   "MountMappingTest.StoreSurvivesARemoteTruncationAndRegrowth",
+                   "MountMappingTest.ExtensionKeepsWhatAnotherMountHasAppended",
+                   "MountMappingTest.WriteBehindTheEndOfAnEvictedPageReturns"});
 }
 
 TEST_F(MountOlderKernelTest, MappedStoreRevertsNoConcurrentChange) {
-  run_guest_tests("MountConcurrentStore*:*.StoreToARefilledPage*", 5);
+  run_guest_tests(
+      {"MountConcurrentStoreTest.StoreDuringASynchronousWriteDoesNotRevertIt",
+       "MountConcurrentStoreTest.StoreDuringASynchronousWriteAndALockCallDoesNotRevertTheWrite",
+       "MountConcurrentStoreTest.StoreAfterAVisibleWriteSurvivesItsCommit",
+       "MountConcurrentStoreTest.StoreDuringAHolePunchDoesNotRevertIt",
+       "MountSplitWriteTest.StoreToARefilledPageDoesNotRevertTheWrite"});
 }
 
 TEST_F(MountOlderKernelTest, LockCallsKeepPagesAndWaitForNoOtherFile) {
-  run_guest_tests("*.OpensAndLockCallsAfterLocal*:*.ReadsAtTheBackgroundLimitDoNotDelayALock*", 2);
+  run_guest_tests({"MountDelayedMessageTest.OpensAndLockCallsAfterLocalChangesKeepAPinnedPage",
+                   "MountUnavailableFilesTest.ReadsAtTheBackgroundLimitDoNotDelayALockCall"});
 }
 
 // On Linux 7.3, these tests pass without the supervisor.
 TEST_F(MountOlderKernelTest, SupervisorEndsTheCallsOfAKilledDaemon) {
-  run_guest_tests("*KilledDaemonTest.*WriteBack/0:*KilledDaemonTest.*Waiting/1", 2);
+  run_guest_tests(
+      {"Signals/KilledDaemonTest.CallsFailAlthoughAnInvalidationWasWaiting/1",
+       "Signals/KilledDaemonTest.CallsFailAlthoughAnInvalidationWasWaitingForAWriteBack/0"});
 }
 
 TEST_F(MountOlderKernelTest, LateWriteBacksTruncationsAndExpiriesCauseNoWrongContent) {
-  run_guest_tests("MountLateWriteBack*:*.ReadAfterARemoteTrunc*:*.EarlierReaderSees*", 5);
+  run_guest_tests({"MountDelayedMessageTest.ReadAfterARemoteTruncationReturnsNoZeros",
+                   "MountExpiredHolderTest.EarlierReaderSeesTheChangesOfTheNextHolder",
+                   "MountLateWriteBackTest.DoesNotOverwriteTheContentAfterATruncatingOpen",
+                   "MountLateWriteBackTest.DoesNotReplaceALaterModificationTime",
+                   "MountLateWriteBackTest.PrecedesADirectoryRenameDuringATruncation"});
 }
 
 }  // namespace
