@@ -1,6 +1,5 @@
 #include "fuse/caller/process_status.h"
 
-#include <absl/strings/match.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -31,17 +30,6 @@ pid_t read_process_id(pid_t thread_id) {
   // The first thread of a process needs no read.
   if (is_thread_visible(thread_id) && tgkill(thread_id, thread_id, 0) == 0) return thread_id;
   return parse_status_number(read_process_status(thread_id), "\nTgid:");
-}
-
-pid_t read_parent_process_id(pid_t thread_id) {
-  return parse_status_number(read_process_status(thread_id), "\nPPid:");
-}
-
-bool has_process_exited(pid_t process_id) {
-  const std::string status = read_process_status(process_id);
-  // A process whose first thread has exited looks like a zombie.
-  return getpgid(process_id) < 0 || (absl::StrContains(status, "\nState:\tZ") &&
-                                     parse_status_number(status, "\nThreads:") == 1);
 }
 
 }  // namespace reelfs::fuse

@@ -5,10 +5,7 @@
 
 namespace reelfs::fuse {
 
-// These two return 0 if /proc does not show the thread or its parent.
+// Returns 0 if /proc does not show the thread.
 [[nodiscard]] pid_t read_process_id(pid_t thread_id);
-[[nodiscard]] pid_t read_parent_process_id(pid_t thread_id);
-
-[[nodiscard]] bool has_process_exited(pid_t process_id);
 
 }  // namespace reelfs::fuse
