@@ -91,6 +91,10 @@ Task<Result<std::string>> Compound::execute_operations() {
   output_.replace_integer(status_offset, static_cast<uint32_t>(final_status));
   output_.replace_integer(count_offset, index_);
   if (should_cache_reply_) claim_->slot->cached_reply.assign(reply_, status_offset);
+  if (claim_) {
+    claim_->attachment->slot_epochs->get_reply_times().record_reply(
+        claim_->slot_index, static_cast<uint32_t>(claim_->slot->sequence), get_loop().get_time());
+  }
   reach_crash_point("nfs.compound_executed");
   co_return std::move(reply_);
 }
@@ -242,6 +246,10 @@ Task<Status> Compound::enter_session(SequenceOperation operation) {
                                       is_destructive()};
   CO_ASSIGN_OR_RETURN(claim_,
                       co_await services_.sessions.claim_slot(operation, properties, connection_));
+  // Linux repeats a killed rename anyway.
+  if (properties.is_destructive &&
+      get_opcode(call_.operations[first_mutation_index_]) != Opcode::kRename)
+    arrival_time_ = std::min(arrival_time_, claim_->earliest_send_time);
   should_cache_reply_ = operation.should_cache_reply;
   const uint32_t highest_slot = get_session().get_record().fore_channel.slot_count - 1;
   output_.write_values(SequenceOperation::Response{operation.session, operation.sequence,

@@ -71,6 +71,11 @@ Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation,
                   .attachment = get_attachment(connection, operation.session),
                   .compound = hash_compound(operation, properties.digest)};
   std::optional<home::ConnectionEpoch> epoch = claim.attachment->find_request_epoch(operation);
+  const TimePoint now = get_loop().get_time();
+  claim.earliest_send_time = claim.attachment->send_time_bound.record_request(
+      now, epoch ? claim.attachment->slot_epochs->get_reply_times().record_request(
+                       operation.slot, operation.sequence, now)
+                 : ReplyTimes::Bounds());
   if (!claim.session) {
     CO_ASSIGN_OR_RETURN(claim.session, co_await load_session(operation.session));
   }

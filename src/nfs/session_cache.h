@@ -66,6 +66,7 @@ struct Attachment {
   // Unset until the home shard has attached the connection.
   std::optional<home::ConnectionEpoch> epoch;
   std::shared_ptr<SlotEpochs> slot_epochs;
+  SendTimeBound send_time_bound;
 };
 
 struct CompoundProperties {
@@ -89,6 +90,8 @@ struct SlotClaim {
   // The result of Attachment::find_request_epoch when the request arrived.
   home::ConnectionEpoch connection_epoch;
   home::CompoundHash compound;
+  // See SendTimeBound.
+  TimePoint earliest_send_time;
   Semaphore::Permit permit;
 };
 

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "metadata/nfs/messages.h"
+#include "nfs/send_time_bound.h"
 
 namespace reelfs::nfs {
 
@@ -19,6 +20,7 @@ class SlotEpochs {
   [[nodiscard]] Epoch get_epoch(uint32_t slot, uint32_t sequence) const;
   // Applies to the requests of `slot` that follow `sequence`.
   void raise_epoch(uint32_t slot, uint32_t sequence, Epoch epoch);
+  ReplyTimes& get_reply_times() { return reply_times_; }
 
  private:
   struct Entry {
@@ -28,6 +30,7 @@ class SlotEpochs {
 
   mutable std::mutex mutex_;
   std::map<uint32_t, Entry> entries_;
+  ReplyTimes reply_times_;
 };
 
 // Thread-safe.

@@ -54,6 +54,24 @@ TEST_F(NfsAbandonedRequest, DoesNotRunAfterWaitingInTheSocketOfAPausedNode) {
   expect_intact_frame();
 }
 
+// The server cannot tell whether the client or the network has held the requests.
+TEST_F(NfsAbandonedRequest, DoesNotRunAfterANetworkOutage) {
+  const std::string zero_size = encode_xdr(uint64_t{0});
+  simulator_.run_for(10s);
+  send_abandoned(PutRootHandleOperation());
+  nfs_.send_record(nfs_.make_call(PutRootHandleOperation(), RemoveOperation{"frame"}).record);
+  send_abandoned(PutHandleOperation{frame_.handle},
+                 SetAttributesOperation{.attributes = {{Attribute::kSize}, zero_size}});
+  expect_intact_frame();
+}
+
+TEST_F(NfsAbandonedRequest, RemovalThatFollowsALookupIsNotDelayedAfterAnIdleTime) {
+  simulator_.run_for(10s);
+  nfs_.run_compound(PutRootHandleOperation(), LookupOperation{"frame"});
+  EXPECT_EQ(nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{"frame"}).status,
+            NfsStatus::kOk);
+}
+
 TEST_F(NfsAbandonedRequest, EqualRequestsDoNotRaiseEachOthersTimeout) {
   set_first_node_paused(true);
   for (int count = 0; count < 7; ++count)
@@ -159,6 +177,8 @@ TEST_F(NfsAbandonedRequest, IsNotOvertakenByALaterRequestOfItsConnection) {
     simulator_.run_for(1s);
     nfs_.run_compound(PutRootHandleOperation(), LookupOperation{"frame"});
   }
+  // A round trip follows the idle time, so that the removal is not too old to run.
+  nfs_.run_compound();
   send_abandoned(PutRootHandleOperation(), RemoveOperation{"frame"});
   nfs_.send_record(nfs_.make_call(PutRootHandleOperation(), LookupOperation{"frame"}).record);
   std::vector<NfsStatus> statuses;
@@ -182,6 +202,39 @@ TEST_F(NfsAbandonedRequest, KnownIssueDoesNotRunAfterAShortPause) {
   const NfsStatus status =
       nfs_.run_compound(PutRootHandleOperation(), LookupOperation{"frame"}).status;
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, NfsStatus::kNotFound), "status");
+}
+
+// The check is expected to fail, because the timeout follows the recent latency.
+TEST_F(NfsAbandonedRequest, KnownIssueDoesNotRunLateAfterSlowRemovals) {
+  for (const char* name : {"first", "second", "third"}) native_.create_file(kRootInode, name);
+  simulator_.get_network().set_conditions({.minimum_delay = 160ms, .maximum_delay = 161ms});
+  for (const char* name : {"first", "second", "third"}) {
+    NfsStatus status = NfsStatus::kDelay;
+    for (int count = 0; count < 6 && status == NfsStatus::kDelay; ++count)
+      status = nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{name}).status;
+    ASSERT_EQ(status, NfsStatus::kOk);
+  }
+  simulator_.get_network().set_conditions({});
+  set_first_node_paused(true);
+  nfs_.send_record(nfs_.make_call(PutRootHandleOperation(), RemoveOperation{"frame"}).record);
+  simulator_.run_for(850ms);
+  set_first_node_paused(false);
+  ASSERT_TRUE(nfs_.receive_record());
+  const NfsStatus status =
+      nfs_.run_compound(PutRootHandleOperation(), LookupOperation{"frame"}).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, NfsStatus::kNotFound), "status");
+}
+
+// The check is expected to fail, because the second request differs from a resend only in its RPC
+// transaction id, which a client may also change in a resend.
+TEST_F(NfsAbandonedRequest, KnownIssueEqualRequestWithTheSequenceOfAKilledOneRuns) {
+  ASSERT_EQ(nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{"absent"}).status,
+            NfsStatus::kNotFound);
+  native_.create_file(kRootInode, "absent");
+  --nfs_.sequence;
+  const NfsStatus status =
+      nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{"absent"}).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, NfsStatus::kOk), "status");
 }
 
 // Like Linux with nconnect, sends each request on the next connection.

@@ -111,10 +111,13 @@ TEST_F(NfsUpgradeTest, AclIsRefusedUntilTheUpgradeIsComplete) {
   EXPECT_FALSE(native_.run_task(session_.get_client().confirm_acl_support()));
   EXPECT_TRUE(
       has_error(native_.run_task(session_.set_attributes(request)), ErrorCode::kNotSupported));
+  // A change of attributes that directly follows an idle time gets NFS4ERR_DELAY.
+  nfs_.run_compound();
   EXPECT_EQ(grant_read_access(nfs_, "4001"), NfsStatus::kNotSupported);
   EXPECT_EQ(get_permissions(native_.get_attributes(file)), Permissions{0644});
   finish_upgrade();
   EXPECT_TRUE(native_.run_task(session_.get_client().confirm_acl_support()));
+  nfs_.run_compound();
   EXPECT_EQ(grant_read_access(nfs_, "4001"), NfsStatus::kOk);
   EXPECT_EQ(cluster_.collect_status()->map->name_hash_version, NameHashVersion::kCaseSensitive);
 }
