@@ -180,11 +180,17 @@ class TreeRestorer {
     }
   }
 
+  // The files are restored last, but a selected one was removed after any directory that follows.
+  // It cannot get a name that is in use.
+  Task<bool> is_reserved_for_file(EntryName entry) {
+    if (!selected_names_.contains({entry.directory, entry.name})) co_return false;
+    co_return !co_await gateway_.call_gateway(LookupRequest{.entry = entry}, kTrashRequestTimeout);
+  }
+
   Task<Result<InodeId>> restore_entry(const RemovedEntry& entry, InodeId directory) {
     std::string name = entry.row.removal.name;
     Result<InodeId> inode = make_error(ErrorCode::kAlreadyExists);
-    // The files are restored last, but a selected one was removed after this directory.
-    if (entry.row.type != FileType::kDirectory || !selected_names_.contains({directory, name}))
+    if (entry.row.type != FileType::kDirectory || !co_await is_reserved_for_file({directory, name}))
       inode = co_await send_restore_request(entry, {directory, name});
     if (has_error(inode, ErrorCode::kAlreadyExists)) {
       const std::string suffix = fmt::format(".undeleted-{}", entry.row.inode.value);

@@ -7,3 +7,6 @@
 **Fix.** A directory gets the suffix if a file with its name is already selected. The selection begins with the latest removal.
 
 **Test.** `LastFileOfAPathPrecedesAnEarlierDirectory` failed before the fix. The tester's script passes.
+
+**The fix's own bug.** A second tester found that it also reserved a name that a live directory had, so the removed directory's files did not return into that one.
+A name is now reserved only if its lookup fails. `LiveDirectoryGetsTheFilesAlthoughARemovedFileHadItsName` tests that.

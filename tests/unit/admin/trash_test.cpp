@@ -155,6 +155,17 @@ TEST_F(TrashTest, LastFileOfAPathPrecedesAnEarlierDirectory) {
             file_);
 }
 
+TEST_F(TrashTest, LiveDirectoryGetsTheFilesAlthoughARemovedFileHadItsName) {
+  remove_path("/outer/inner/frame");
+  remove_path("/outer/inner", RemoveKind::kDirectory);
+  simulator_.run_for(1s);
+  ASSERT_TRUE(is_ok(run_client(publish_file("/outer/inner", 10))));
+  remove_path("/outer/inner");
+  ASSERT_TRUE(is_ok(run_client(publish_file("/outer/inner/new", 10))));
+  undelete_path("/outer");
+  EXPECT_EQ(find_path("/outer/inner/frame").value_or(Attributes()).inode, file_);
+}
+
 TEST_F(TrashTest, DirectoryOfAnotherOwnerGetsNoFile) {
   remove_outer_tree();
   const InodeId outer = run_client(client::create_directories(*session_, {}, "/outer")).value();
