@@ -16,7 +16,7 @@ namespace reelfs::nfs {
 enum class HandleVersion : uint8_t {
   // An inode has a handle in each export, and each export has its own file system id.
   kPerExport = 1,
-  // A live inode has one handle. Only the mounts that a node of feature version 4 began have it.
+  // A live inode has one handle. Only the mounts that began at feature version 4 have it.
   kPerInode = 2,
 };
 

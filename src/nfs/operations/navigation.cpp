@@ -29,7 +29,11 @@ Task<Status> execute_operation(Compound& compound, const PutHandleOperation& ope
 }
 
 Status execute_operation(Compound& compound, const PutRootHandleOperation& /*operation*/) {
-  compound.select_export_path(compound.get_exports().get_root(), HandleVersion::kPerExport);
+  // Nodes of feature version 4 give these handles, and do not refuse a writer of a second handle.
+  const ClusterMap& map = compound.get_map();
+  const bool is_per_inode = map.feature_version == kFeatureVersion4 && map.has_link_directories;
+  compound.select_export_path(compound.get_exports().get_root(),
+                              is_per_inode ? HandleVersion::kPerInode : HandleVersion::kPerExport);
   return {};
 }
 

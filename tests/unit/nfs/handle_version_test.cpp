@@ -84,6 +84,23 @@ TEST_F(NfsHandleVersion, NewMountHasAFileSystemPerExport) {
   EXPECT_EQ(reply.get_result(), look_up_handle("show"));
 }
 
+class NfsVersion4UpgradeTest : public NfsUpgradeTest {
+ protected:
+  NfsVersion4UpgradeTest() : NfsUpgradeTest(kFeatureVersion4) {}
+
+  HandleVersion get_root_handle_version() {
+    const auto reply = nfs_.run_compound(PutRootHandleOperation(), GetHandleOperation());
+    // The version is the third byte of the handle's first word.
+    return static_cast<HandleVersion>(reply.get_result().at(2));
+  }
+};
+
+TEST_F(NfsVersion4UpgradeTest, NewMountHasTheHandlesOfOldNodesUntilTheVersionRises) {
+  EXPECT_EQ(get_root_handle_version(), HandleVersion::kPerInode);
+  finish_upgrade();
+  EXPECT_EQ(get_root_handle_version(), HandleVersion::kPerExport);
+}
+
 TEST(NfsHandleFormatTest, OpenOfFeatureVersion4Decodes) {
   struct OpenStateOfVersion4 {
     NfsStateId id;

@@ -102,13 +102,14 @@ class NfsTest : public SimulatedTest {
 // The cluster has feature version 3 until finish_upgrade, because one of its nodes is down.
 class NfsUpgradeTest : public NfsTest {
  protected:
-  NfsUpgradeTest() : NfsTest(make_cluster_options()) {}
+  explicit NfsUpgradeTest(FeatureVersion version = kFeatureVersion3)
+      : NfsTest(make_cluster_options(version)), old_version_(version) {}
 
   void SetUp() override {
     NfsTest::SetUp();
     cluster_.get_host(NodeId(2)).kill_process();
     simulator_.run_for(10s);
-    ASSERT_EQ(cluster_.collect_status().value().map->feature_version, kFeatureVersion3);
+    ASSERT_EQ(cluster_.collect_status().value().map->feature_version, old_version_);
   }
 
   void finish_upgrade() {
@@ -118,11 +119,13 @@ class NfsUpgradeTest : public NfsTest {
   }
 
  private:
-  static simulation::ClusterOptions make_cluster_options() {
+  static simulation::ClusterOptions make_cluster_options(FeatureVersion version) {
     simulation::ClusterOptions options;
-    options.specification.feature_version = kFeatureVersion3;
+    options.specification.feature_version = version;
     return options;
   }
+
+  FeatureVersion old_version_;
 };
 
 }  // namespace reelfs::nfs
