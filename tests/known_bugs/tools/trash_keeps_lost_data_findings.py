@@ -15,7 +15,8 @@ def run_test(binary, work_directory, is_control):
     mount_point = cluster.start_mount("mount")
     if not is_control:
         cluster.run_checked_admin_command("trash", "set", "--retention", "7d")
-    for index in range(60):
+    # About one file in twelve has all its copies on those disks.
+    for index in range(240):
         write_file(f"{mount_point}/frame-{index}", os.urandom(MIB))
     for node in range(3):
         subprocess.run(["umount", "--lazy", cluster.get_disk_mount_point(node, 1)], check=True)
