@@ -34,6 +34,8 @@ class SessionProvider {
   // Both are for a restart; see client::Session::adopt_session.
   Task<Status> adopt_session(SessionId id, Capability capability, Duration timeout);
   Task<> release_leases() { return session_->get_cache().release_leases(); }
+  // All sessions share it.
+  [[nodiscard]] client::LostWrites& get_lost_writes() const { return *lost_writes_; }
 
  private:
   // Returns the outcome of the running restoration, after starting one if there is none.

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "fuse/operations/publication.h"
+
 namespace reelfs::fuse {
 namespace {
 
@@ -49,6 +51,8 @@ Task<> recover_handles_after_expiries(MountState& state) {
       co_await sleep_for(kSessionRetryInterval);
       continue;
     }
+    for (const InodeId inode : state.sessions.get_lost_writes().get_pending_marks().list_inodes())
+      scope.spawn_task(store_loss_mark(state, inode));
     for (const HandleId id : state.files.list_ids()) {
       if (state.files.get_handle(id).current->session->has_ended()) {
         scope.spawn_task(reopen_handle(state, id));

@@ -93,7 +93,8 @@ Task<Result<Attributes>> Gateway::execute_request(GetAttributesRequest request) 
 
 Task<Result<Attributes>> Gateway::execute_request(SetAttributesRequest request) {
   CO_RETURN_IF_ERROR(check_arguments(request));
-  if (request.access_acl || request.default_acl) CO_RETURN_IF_ERROR(co_await check_acl_support());
+  if (request.access_acl || request.default_acl || request.loss_mark)
+    CO_RETURN_IF_ERROR(co_await check_acl_support());
   CO_ASSIGN_OR_RETURN(Attributes attributes, co_await forward_request(std::move(request)));
   if (attributes.has_partial_times) co_await refresh_attributes(attributes);
   co_return attributes;
@@ -167,8 +168,8 @@ Task<Status> Gateway::check_acl_support() {
     CO_RETURN_IF_ERROR(co_await map_lease_.confirm_map());
   if (router_.get_map().feature_version >= kFeatureVersion5) co_return Status();
   co_return make_error(ErrorCode::kNotSupported,
-                       "ACLs need feature version {}, and the cluster has {}", kFeatureVersion5,
-                       router_.get_map().feature_version);
+                       "ACLs and loss marks need feature version {}, and the cluster has {}",
+                       kFeatureVersion5, router_.get_map().feature_version);
 }
 
 Task<> Gateway::refresh_attributes(Attributes& attributes) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "metadata/keys.h"
+#include "protocol/lost_range.h"
 #include "protocol/permissions.h"
 #include "protocol/types.h"
 #include "raft/types.h"
@@ -84,6 +85,10 @@ struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   std::optional<RewriteAllowance> rewrite_allowance;
   // Set while a file without links is in the trash, and so not an orphan. From feature version 5.
   TrashSequence trash_sequence;
+  // These two are for LossMark, from feature version 5. The second is the change_counter after the
+  // last truncation to 0.
+  LostRange lost_range;
+  uint64_t emptied_change_counter = 0;
 
   [[nodiscard]] bool is_orphan() const {
     return link_count == 0 && trash_sequence == TrashSequence();

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/lost_range.h"
 #include "protocol/types.h"
 #include "rpc/method.h"
 
@@ -45,6 +46,9 @@ struct SetAttributesRequest {
   // ClusterFeatures::has_acls.
   std::optional<Acl> access_acl;
   std::optional<Acl> default_acl;
+  // Instead of all other changes, and with the rights of a write. It changes no attribute.
+  // Requires feature version 5.
+  std::optional<LossMark> loss_mark;
 };
 
 [[nodiscard]] inline bool has_attribute_changes(const SetAttributesRequest& request) {

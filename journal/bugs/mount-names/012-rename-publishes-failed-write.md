@@ -13,4 +13,4 @@ flush.
 
 **Cost.** If only `write` or `close` has returned the error, the next rename of the file fails once too.
 
-**Still open.** Other clients do not know of the loss, so their renames succeed.
+Other clients did not know of the loss until [a later fix](other-mount-publishes-failed-write.md).

@@ -12,7 +12,7 @@
 
 **Cost.** It waits for every file of the mount with buffered writes, also if that file's shard is unavailable. [A later fix](directory-rename-waits.md) removed that.
 
-**Still open.** It does not return the loss of a closed file whose inode the kernel has evicted.
+It did not return the loss of an evicted file until [a later fix](directory-rename-misses-loss.md).
 
 ## Files that another client has moved or linked
 

@@ -49,6 +49,14 @@ Status LostWrites::report_loss(InodeId inode) {
   return make_error(code);
 }
 
+void LostWrites::set_last_path(InodeId inode, std::vector<EntryName> path) {
+  if (has_loss(inode)) losses_.at(inode).last_path = std::move(path);
+}
+
+std::vector<EntryName> LostWrites::get_last_path(InodeId inode) const {
+  return has_loss(inode) ? losses_.at(inode).last_path : std::vector<EntryName>();
+}
+
 std::vector<InodeId> LostWrites::list_inodes() const {
   std::vector<InodeId> inodes;
   inodes.reserve(losses_.size());

@@ -9,6 +9,8 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "client/file/pending_marks.h"
+#include "protocol/namespace_operations.h"
 
 namespace reelfs::client {
 
@@ -53,7 +55,14 @@ class LostWrites {
   // Returns the inode's loss as the result of an fsync, a lock call, a rename or a link.
   Status report_loss(InodeId inode);
   // For an inode that was truncated to the size 0, which would also have removed the lost data.
-  void forget_loss(InodeId inode) { losses_.erase(inode); }
+  void forget_loss(InodeId inode) {
+    losses_.erase(inode);
+    pending_marks_.discard_mark(inode);
+  }
+  // The path of a file with a loss, from the root. It is empty if it is unknown.
+  void set_last_path(InodeId inode, std::vector<EntryName> path);
+  [[nodiscard]] std::vector<EntryName> get_last_path(InodeId inode) const;
+  [[nodiscard]] PendingMarks& get_pending_marks() { return pending_marks_; }
 
   [[nodiscard]] bool is_empty() const { return losses_.empty(); }
   [[nodiscard]] bool has_loss(InodeId inode) const { return losses_.contains(inode); }
@@ -65,12 +74,14 @@ class LostWrites {
   struct Loss {
     ErrorCode code = ErrorCode::kIoError;
     bool is_reported = false;
+    std::vector<EntryName> last_path;
   };
 
   [[nodiscard]] std::vector<Observer*> list_observers(InodeId inode) const;
   void erase_if_settled(InodeId inode);
 
   std::map<InodeId, Loss> losses_;
+  PendingMarks pending_marks_;
   absl::btree_set<std::pair<InodeId, Observer*>> observers_;
 };
 

@@ -126,6 +126,8 @@ Task<Status> OpenFile::close_file() {
   co_return release_status;
 }
 
+void OpenFile::record_lost_range(LostRange range) { inode_->add_pending_mark(range, *authority_); }
+
 void OpenFile::set_writer(const Credentials& credentials) {
   if (credentials.user == write_authority_->credentials.user) return;
   write_authority_ =

@@ -99,6 +99,9 @@ class OpenFile {
   // there are no buffered writes and no locks.
   Task<Status> close_file();
 
+  // For data that the caller has accepted and could not pass to buffer_write; see PendingMarks.
+  void record_lost_range(LostRange range);
+
   // Makes later writes and allocations those of `credentials`, with the rights of the open. The
   // server clears setuid and setgid unless they are root's.
   void set_writer(const Credentials& credentials);

@@ -82,6 +82,22 @@ void OpenInode::record_lost_write(ErrorCode code) {
   if (!session_.has_ended()) session_.get_lost_writes().record_loss(inode_, code);
 }
 
+void OpenInode::record_lost_range(LostRange range, const FileAuthority& authority) {
+  if (!session_.has_ended()) add_pending_mark(range, authority);
+}
+
+void OpenInode::add_pending_mark(LostRange range, const FileAuthority& authority) {
+  session_.get_lost_writes().get_pending_marks().add_mark(
+      inode_, {range, attributes_.change_counter}, authority);
+}
+
+// After an error the mark stays pending, and a mount sends it again when the file is closed.
+Task<> OpenInode::store_loss_mark() {
+  if (session_.has_ended()) co_return;
+  static_cast<void>(
+      co_await session_.get_lost_writes().get_pending_marks().store_mark(session_, inode_));
+}
+
 void OpenInode::spawn_session_task(Task<> task) { session_.scope_.spawn_task(std::move(task)); }
 
 bool OpenInode::should_locate_data() const {

@@ -33,6 +33,9 @@ class OpenInode final : public std::enable_shared_from_this<OpenInode>, public W
   Task<Result<std::string>> send_upload(UploadRequest request) override;
   [[nodiscard]] uint32_t get_upload_size() const override;
   void record_lost_write(ErrorCode code) override;
+  void record_lost_range(LostRange range, const FileAuthority& authority) override;
+  Task<> store_loss_mark() override;
+  void add_pending_mark(LostRange range, const FileAuthority& authority);
   [[nodiscard]] uint64_t get_committed_size() const override { return attributes_.size; }
   // The task is cancelled when the session is destroyed.
   void spawn_session_task(Task<> task);

@@ -86,6 +86,20 @@ Task<> WriteBuffer::write_back_until_empty() {
   }
 }
 
+void WriteBuffer::record_loss(ErrorCode code) {
+  LostRange range;
+  if (!dirty_.is_empty()) range = {dirty_.get_begin(), dirty_.get_end()};
+  for (const std::list<Segment>* segments : {&active_, &queued_}) {
+    for (const Segment& segment : *segments) {
+      if (segment.is_discarded) continue;
+      range.add_range({std::max(segment.content.get_begin(), segment.committed_end),
+                       segment.content.get_end()});
+    }
+  }
+  sender_.record_lost_write(code);
+  sender_.record_lost_range(range, *dirty_authority_);
+}
+
 uint64_t WriteBuffer::get_end_offset() const {
   uint64_t end_offset = dirty_.is_empty() ? 0 : dirty_.get_end();
   for (const std::list<Segment>* segments : {&active_, &queued_}) {
@@ -238,7 +252,13 @@ Task<> WriteBuffer::write_segment(SegmentIterator segment) {
                                        .token = segment->authority->token,
                                        .offset = range.offset,
                                        .data = remaining.get_slice(0, length)});
-      if (!result && !segment->is_discarded) discard_writes(result.error().code);
+      if (result) {
+        segment->committed_end = range.offset + length;
+      } else if (!segment->is_discarded) {
+        discard_writes(result.error().code);
+        // No flush returns before this.
+        co_await sender_.store_loss_mark();
+      }
       window_.record_stored_bytes(length);
       remaining = remaining.get_slice(length);
       range = {range.offset + length, range.length - length};
@@ -292,7 +312,7 @@ Task<> WriteBuffer::commit_segments(std::vector<SegmentIterator> segments) {
 // A later write would leave a hole at the failed one. Every file that has written one fails anyway.
 void WriteBuffer::discard_writes(ErrorCode code) {
   record_coverage("client.buffered_write_failed");
-  sender_.record_lost_write(code);
+  record_loss(code);
   dirty_ = {};
   active_.splice(active_.end(), queued_);
   for (Segment& segment : active_) segment.is_discarded = true;

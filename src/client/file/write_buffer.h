@@ -9,6 +9,7 @@
 #include "client/file/dirty_ranges.h"
 #include "client/file/file_authority.h"
 #include "client/file/upload_window.h"
+#include "protocol/lost_range.h"
 #include "runtime/task_scope.h"
 #include "runtime/wait_list.h"
 
@@ -25,6 +26,9 @@ class WriteSender {
   // Returns the receipt.
   virtual Task<Result<std::string>> send_upload(UploadRequest request) = 0;
   virtual void record_lost_write(ErrorCode code) = 0;
+  // The first adds to the file's pending LossMark, and the second tries to store that.
+  virtual void record_lost_range(LostRange range, const FileAuthority& authority) = 0;
+  virtual Task<> store_loss_mark() = 0;
   // The newest size of the file that the session has seen on the shard.
   [[nodiscard]] virtual uint64_t get_committed_size() const = 0;
 };
@@ -64,6 +68,8 @@ class WriteBuffer {
   Task<> flush_segments();
   // Enforces kWriteBackDelay until the buffer is empty.
   Task<> write_back_until_empty();
+  // Reports every uncommitted write to the sender as lost.
+  void record_loss(ErrorCode code);
 
   [[nodiscard]] bool is_empty() const { return dirty_.is_empty() && !has_segments(); }
   // True if a flush would send one WriteRequest of `user`, and nothing is in flight.
@@ -93,6 +99,8 @@ class WriteBuffer {
     SegmentState state = SegmentState::kAwaitsWrite;
     UploadWindow::Sample sample;
     std::string receipt;
+    // The ranges below this offset are committed.
+    uint64_t committed_end = 0;
     // It is removed as soon as no request uses it.
     bool is_discarded = false;
   };

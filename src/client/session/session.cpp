@@ -318,7 +318,8 @@ void Session::mark_ended() {
   bool has_lost_lock = false;
   for (const auto& [id, inode] : open_inodes_) {
     has_lost_lock |= inode->get_locks().has_granted_locks();
-    if (!inode->get_write_buffer().is_empty()) inode->record_lost_write(ErrorCode::kSessionExpired);
+    if (!inode->get_write_buffer().is_empty())
+      inode->get_write_buffer().record_loss(ErrorCode::kSessionExpired);
   }
   has_ended_ = true;
   if (has_lost_lock && on_lock_loss_) on_lock_loss_(*this);

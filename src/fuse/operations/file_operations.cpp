@@ -8,6 +8,7 @@
 #include "fuse/nodes/redundant_lookup.h"
 #include "fuse/operations/dispatch.h"
 #include "fuse/operations/lock_operations.h"
+#include "fuse/operations/publication.h"
 #include "fuse/operations/write_operations.h"
 #include "fuse/page_cache/file_growth.h"
 #include "fuse/page_cache/short_read.h"
@@ -238,6 +239,8 @@ Task<Status> serve_flush(Request& request, HandleId id, LockOwnerId owner) {
   if (MountState& state = request.get_state();
       may_have_dirty_pages(state, state.files.get_handle(id).node))
     co_await state.file_synchronizer.wait_for_collections();
+  // A program can exit without seeing this error.
+  if (!flush_status) co_await store_loss_mark(request.get_state(), open->file->get_inode());
   co_return flush_status ? release_status : flush_status;
 }
 
@@ -255,6 +258,7 @@ Task<> close_handle(MountState& state, HandleId id) {
     page_cache.forget_refresh();
     spdlog::error("closing inode {} failed: {}", file.get_inode(), describe_error(status.error()));
   }
+  if (state.writable_handles.contains({node, id})) co_await finish_lost_writes(state, node);
   state.writable_handles.erase({node, id});
   if (!handle->current->session->has_ended()) {
     page_cache.get_baselines().retain_pages(file.list_lock_boundaries());
@@ -277,8 +281,11 @@ Task<Status> serve_release(Request& request, HandleId id) {
 Task<Status> serve_synchronize(Request& request, KernelNodeId node, HandleId id) {
   if (id == HandleId()) co_return Status();
   const PageCacheState::LockHolder lock_holder(get_page_cache(request, node));
-  CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(id));
-  co_return co_await open->file->flush_writes();
+  const auto open = co_await request.obtain_file(id);
+  Status status = open ? Status() : make_error(open.error());
+  if (open) status = co_await (*open)->file->flush_writes();
+  if (!status) co_await store_loss_mark(request.get_state(), request.get_inode(node));
+  co_return status;
 }
 
 Task<Status> serve_seek(Request& request, KernelNodeId node, HandleId id, off_t offset,

@@ -36,28 +36,24 @@ Task<Result<UncommittedFiles>> search_directory_tree(Request& request, InodeId r
   co_return found_files;
 }
 
-// True if the file has no link, or its only one is at the path that the node table has.
+// True if the file has no link, or its only one is at its last known path.
 Task<bool> has_known_location(Request& request, InodeId inode, const UncommittedFile& file) {
   NodeTable& nodes = request.get_state().nodes;
   const Result<Attributes> attributes = co_await request.get_session()->get_attributes(inode);
-  if (attributes && attributes->link_count == 0) co_return true;
-  const KernelNode* node = nodes.find_node(file.node);
-  if (!attributes || attributes->link_count > 1 || node == nullptr) co_return false;
-  const std::optional<KernelPath> path = nodes.find_path(node->last_file_name.parent);
-  if (!path) co_return false;
-  std::vector<std::pair<std::string, InodeId>> components;
-  for (size_t index = 0; index < path->names.size(); ++index) {
-    components.emplace_back(path->names[index], request.get_inode(path->nodes[index]));
-  }
-  components.emplace_back(node->last_file_name.name, inode);
-  InodeId parent = kRootInode;
-  for (const auto& [name, expected_inode] : components) {
+  if (has_error(attributes, ErrorCode::kStaleInode) || (attributes && attributes->link_count == 0))
+    co_return true;
+  if (!attributes || attributes->link_count > 1) co_return false;
+  const std::vector<EntryName> path =
+      nodes.find_node(file.node) != nullptr
+          ? list_path_entries(nodes, file.node)
+          : request.get_session()->get_lost_writes().get_last_path(inode);
+  for (size_t index = 0; index < path.size(); ++index) {
     const Result<Attributes> target = co_await request.get_session()->lookup_entry(
-        file.credentials, {parent, name}, client::LookupDetail::kDirectoryIdentity);
-    if (!target || target->inode != expected_inode) co_return false;
-    parent = expected_inode;
+        file.credentials, path[index], client::LookupDetail::kDirectoryIdentity);
+    if (!target || target->inode != (index + 1 < path.size() ? path[index + 1].directory : inode))
+      co_return false;
   }
-  co_return true;
+  co_return !path.empty();
 }
 
 // Returns true if the file may have moved, and has lost a write.
@@ -76,8 +72,8 @@ Task<> commit_moved_files(Request& request, InodeId directory, const Uncommitted
   for (size_t index = 0; const auto& file : files) {
     if (failures[index++]) failed_files.insert(file);
   }
-  result.set_value((co_await search_directory_tree(request, directory, failed_files))
-                       .value_or(UncommittedFiles()));
+  result.set_value(
+      (co_await search_directory_tree(request, directory, failed_files)).value_or(failed_files));
 }
 
 Task<> search_after_delay(Request& request, InodeId directory, const UncommittedFiles& files,
@@ -88,6 +84,20 @@ Task<> search_after_delay(Request& request, InodeId directory, const Uncommitted
 }
 
 }  // namespace
+
+std::vector<EntryName> list_path_entries(NodeTable& nodes, KernelNodeId id) {
+  const KernelName& name = nodes.get_node(id).last_file_name;
+  const std::optional<KernelPath> path = nodes.find_path(name.parent);
+  if (!path) return {};
+  std::vector<EntryName> entries;
+  InodeId directory = kRootInode;
+  for (size_t index = 0; index < path->names.size(); ++index) {
+    entries.push_back({directory, path->names[index]});
+    directory = nodes.get_node(path->nodes[index]).inode;
+  }
+  entries.push_back({directory, name.name});
+  return entries;
+}
 
 Task<UncommittedFiles> locate_or_commit_files(Request& request, InodeId directory,
                                               UncommittedFiles files) {

@@ -5,20 +5,25 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "fuse/kernel/request.h"
 
 namespace reelfs::fuse {
 
 struct UncommittedFile {
+  // KernelNodeId() if the kernel has forgotten the file.
   KernelNodeId node;
   // For the lookups of its path.
   Credentials credentials;
 };
 using UncommittedFiles = std::map<InodeId, UncommittedFile>;
 
+// Returns the last known path of the file `id` from the root, or no entry if there is none.
+[[nodiscard]] std::vector<EntryName> list_path_entries(NodeTable& nodes, KernelNodeId id);
+
 // Returns some of `files` that are below `directory`. Each of the others is elsewhere, or has been
-// committed. Only a directory that the caller cannot list can hide a file that has lost a write.
+// committed. If the search fails, a file that has lost a write counts as being below it.
 Task<UncommittedFiles> locate_or_commit_files(Request& request, InodeId directory,
                                               UncommittedFiles files);
 

@@ -16,4 +16,11 @@ Task<Status> commit_before_link(Request& request, KernelNodeId node);
 // `inode`, or the target if it had to look that up.
 Task<Result<InodeId>> commit_before_rename(Request& request, const KernelName& name, InodeId inode);
 
+// Returns when the shard knows of the writes that `inode` has lost, so that no client's rename
+// replaces another file with it, or when it has refused that.
+Task<> store_loss_mark(MountState& state, InodeId inode);
+
+// For the release of a writable handle of `node`, after which the kernel can forget the file.
+Task<> finish_lost_writes(MountState& state, KernelNodeId node);
+
 }  // namespace reelfs::fuse

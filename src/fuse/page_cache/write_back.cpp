@@ -250,6 +250,8 @@ Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, 
     co_await reopen_writable_handles(state, node);
     record_failed_write_back(state, node, status.error().code);
     state.file_notifier.start_invalidation(node, span);
+    client::OpenFile& file = *state.files.get_handle(id).current->file;
+    file.record_lost_range({span.begin, std::min(span.end, file.get_known_size())});
   }
   fuse_reply_write(request.take_handle(), data.size());
   co_return Status();

@@ -28,7 +28,11 @@ void ReportTracker::transfer_state(auto& archive) {
 }
 
 void LostWrites::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive, (losses_), observers_);
+  REELFS_TRANSFER_MEMBERS(archive, (losses_, pending_marks_), observers_);
+}
+
+void PendingMarks::transfer_state(auto& archive) {
+  REELFS_TRANSFER_MEMBERS(archive, (marks_), sending_inodes_, reply_waiters_);
 }
 
 void LostWrites::Observer::transfer_state(auto& archive) {

@@ -4,6 +4,23 @@
 #include "protocol/acl.h"
 
 namespace reelfs::metadata::file {
+namespace {
+
+Status apply_loss_mark(const SetAttributesRequest& request, const LossMark& mark, InodeRow& row) {
+  RETURN_IF_ERROR(check_regular_file(row.type));
+  RETURN_IF_ERROR(
+      check_data_access(request.credentials, request.token, row.permissions, kAccessWrite));
+  if (mark.change_counter >= row.emptied_change_counter) row.lost_range.add_range(mark.range);
+  return {};
+}
+
+void record_truncation(uint64_t size, const ChangeContext& context, InodeRow& row) {
+  row.lost_range.remove_range({size, UINT64_MAX});
+  if (size == 0 && context.feature_version >= kFeatureVersion5)
+    row.emptied_change_counter = row.change_counter;
+}
+
+}  // namespace
 
 SpaceUse get_space_use(const SetAttributesRequest& request, const InodeRow& row) {
   const Permissions& permissions = row.permissions;
@@ -19,9 +36,18 @@ Task<Result<Attributes>> set_attributes(ShardLeader& leader, SetAttributesReques
       leader, request.id, request.inode,
       [&](storage::View& /*view*/, InodeRow& row, ContentEditor& editor) -> Result<Attributes> {
         const SpaceUse space_use = get_space_use(request, row);
-        RETURN_IF_ERROR(apply_attribute_changes(request, leader.make_change_context(), row));
+        if (request.loss_mark) {
+          RETURN_IF_ERROR(leader.get_space().admit_change(SpaceUse::kRewrite, request.inode));
+          RETURN_IF_ERROR(apply_loss_mark(request, *request.loss_mark, row));
+          return make_attributes(request.inode, row);
+        }
+        const ChangeContext context = leader.make_change_context();
+        RETURN_IF_ERROR(apply_attribute_changes(request, context, row));
         RETURN_IF_ERROR(leader.get_space().admit_change(space_use, request.inode));
-        if (request.size) RETURN_IF_ERROR(editor.set_size(*request.size));
+        if (request.size) {
+          RETURN_IF_ERROR(editor.set_size(*request.size));
+          record_truncation(*request.size, context, row);
+        }
         return make_attributes(request.inode, row);
       });
 }

@@ -131,6 +131,9 @@ Task<Result<WriteResponse>> commit_write(ShardLeader& leader, CommitWriteRequest
           RETURN_IF_ERROR(request.uploaded_extents.empty()
                               ? store_data(request, range, view, editor)
                               : store_uploads(request.uploaded_extents, view, editor));
+          if (!range.is_empty()) row.lost_range.remove_range({range.begin, range.end});
+          for (const Extent& extent : request.uploaded_extents)
+            row.lost_range.remove_range({extent.offset, extent.get_end()});
           const ChangeContext context = leader.make_change_context();
           record_content_change(row, write.credentials, context);
           has_set_times = write.times && try_set_times(write, context, row);

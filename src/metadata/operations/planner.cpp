@@ -52,7 +52,8 @@ struct ProposedReply {
 // After a conflict, `failed_plan` has the steps that the attempt planned.
 Task<Result<ProposedReply>> attempt_mutation(ShardLeader& leader, const RequestId& id, Age age,
                                              PlanFunction plan_function, TimePoint start_time,
-                                             std::optional<Plan>& failed_plan) {
+                                             std::optional<Plan>& failed_plan,
+                                             InodeId conflicting_inode = {}) {
   if (leader.are_changes_suspended()) co_await leader.wait_for_resumption();
   storage::StepReceipt receipt;
   CO_ASSIGN_OR_RETURN(RequestHistory history,
@@ -64,7 +65,8 @@ Task<Result<ProposedReply>> attempt_mutation(ShardLeader& leader, const RequestI
   if (history.reply) co_return ProposedReply{std::move(*history.reply), receipt};
 
   Planner planner(leader, id, history.adoption, age,
-                  failed_plan ? std::optional(get_loop().get_time() - start_time) : std::nullopt);
+                  failed_plan ? std::optional(get_loop().get_time() - start_time) : std::nullopt,
+                  conflicting_inode);
   EncodedReply reply = co_await plan_function(planner);
   // Recording this reply here would claim that the slot's next request is new to every partition.
   if (planner.get_previous_reply()) co_return ProposedReply{*planner.get_previous_reply()};
@@ -163,6 +165,25 @@ Task<Result<InodeSnapshot>> Planner::read_target(const EntryTarget& target) {
   co_return snapshot;
 }
 
+Task<Status> Planner::check_no_loss_mark(const EntryTarget& target) {
+  if (target.type != FileType::kRegular ||
+      leader_.get_router().get_map().feature_version < kFeatureVersion5) {
+    co_return Status();
+  }
+  LostRange range;
+  if (target.inode == conflicting_inode_) {
+    CO_ASSIGN_OR_RETURN(const InodeSnapshot snapshot, co_await read_target(target));
+    range = snapshot.row.lost_range;
+  }
+  plan_.add_check(get_home_shard(target.inode), CheckLossMark{target.inode, !range.is_empty()});
+  if (range.is_empty()) co_return Status();
+  record_coverage("metadata.marked_file_refused");
+  co_return make_error(
+      ErrorCode::kIoError,
+      "inode {} has lost a write between offsets {} and {}, so it replaces no file", target.inode,
+      range.begin, range.end);
+}
+
 void Planner::set_entry(const ObservedEntry& entry, const std::optional<EntryTarget>& target) {
   plan_.add_effect(entry.shard, SetEntry{entry.name, target});
   if (!entry.state.is_partition_idle) return;
@@ -222,7 +243,8 @@ Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockK
   Backoff backoff(kFirstRetryDelay, kMaximumRetryDelay);
   while (has_error(proposal, ErrorCode::kConflict) && get_loop().get_time() < deadline) {
     record_coverage("metadata.plan_retried");
-    leader.get_lane().parent_cache.erase(InodeId(proposal.error().detail));
+    const InodeId conflicting_inode(proposal.error().detail);
+    leader.get_lane().parent_cache.erase(conflicting_inode);
     co_await sleep_for(Duration(get_loop().generate_random() % backoff.take_delay().count()));
     if (failed_plan) {
       if (LockClaims queues = list_retry_queues(*failed_plan);
@@ -232,7 +254,8 @@ Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockK
       }
       co_await reservations.reserve_plan(*failed_plan);
     }
-    proposal = co_await attempt_mutation(leader, id, age, plan_function, start_time, failed_plan);
+    proposal = co_await attempt_mutation(leader, id, age, plan_function, start_time, failed_plan,
+                                         conflicting_inode);
   }
   reservations.release_reservations();
   retry_position.release_locks();

@@ -24,12 +24,13 @@ struct ObservedEntry {
 class Planner {
  public:
   Planner(ShardLeader& leader, const RequestId& id, AdoptionNumber adoption, Age age,
-          std::optional<Duration> retry_time)
+          std::optional<Duration> retry_time, InodeId conflicting_inode = {})
       : leader_(leader),
         id_(id),
         adoption_(adoption),
         age_(age),
         retry_time_(retry_time),
+        conflicting_inode_(conflicting_inode),
         plan_(leader.get_shard_id()) {}
   // For a transaction that belongs to no session, and so does not call read_own_entry.
   Planner(ShardLeader& leader, Age age)
@@ -46,6 +47,9 @@ class Planner {
   Task<Result<InodeSnapshot>> read_inode(InodeId inode);
   // Like read_inode for the target of an entry. If the inode is gone, so is the entry: kConflict.
   Task<Result<InodeSnapshot>> read_target(const EntryTarget& target);
+  // Fails with kIoError if `target` has a LossMark. It assumes that there is none, and reads the
+  // inode only after that has failed an attempt.
+  Task<Status> check_no_loss_mark(const EntryTarget& target);
 
   void set_entry(const ObservedEntry& entry, const std::optional<EntryTarget>& target);
   // Plans that the link `target` is added to `directory` (1), moved there (0) or removed (-1).
@@ -73,6 +77,8 @@ class Planner {
   Age age_;
   // Unset in the first attempt.
   std::optional<Duration> retry_time_;
+  // That of a check which has failed the previous attempt.
+  InodeId conflicting_inode_;
   bool records_links_ = leader_.get_router().get_map().feature_version >= kFeatureVersion4;
   Attempt attempt_{leader_.get_coordinator()};
   Plan plan_;

@@ -17,6 +17,10 @@ struct CheckEvaluator {
     return row.has_value() && row->link_count > 0 && row->parent == check.expected &&
            check.change_counter.value_or(row->change_counter) == row->change_counter;
   }
+  bool operator()(const CheckLossMark& check) const {
+    const Result<InodeRow> row = load_inode(view, check.inode);
+    return (row.has_value() && !row->lost_range.is_empty()) == check.expected;
+  }
   bool operator()(const CheckEmptiness& check) const {
     const auto counters = view.get_row<PartitionCounters>(make_counters_key(check.directory));
     return counters && (counters->entry_count == 0) == check.expected;
@@ -37,6 +41,12 @@ struct CheckEvaluator {
   storage::View& view;
   ShardId shard;
 };
+
+uint64_t get_failure_detail(const Check& check) {
+  if (const auto* parent = std::get_if<CheckParent>(&check)) return parent->directory.value;
+  if (const auto* mark = std::get_if<CheckLossMark>(&check)) return mark->inode.value;
+  return 0;
+}
 
 // An entry count of 0 that is wrong would let rmdir detach the entries.
 Status verify_emptiness(storage::View& view, ShardId shard, InodeId directory) {
@@ -81,10 +91,7 @@ Status validate_checks(storage::View& view, const ParticipantPlan& steps) {
   for (const Check& check : steps.checks) {
     if (!std::visit(CheckEvaluator{view, steps.shard}, check)) {
       record_coverage("metadata.check_failed");
-      const auto* parent_check = std::get_if<CheckParent>(&check);
-      return make_error(
-          Error{.code = ErrorCode::kConflict,
-                .detail = parent_check != nullptr ? parent_check->directory.value : 0});
+      return make_error(Error{.code = ErrorCode::kConflict, .detail = get_failure_detail(check)});
     }
     if (const auto* emptiness = std::get_if<CheckEmptiness>(&check);
         emptiness != nullptr && emptiness->expected) {

@@ -60,6 +60,11 @@ struct CheckParent {
 
   friend auto operator<=>(const CheckParent&, const CheckParent&) = default;
 };
+// Whether InodeRow::lost_range has bytes. From feature version 5.
+struct CheckLossMark {
+  InodeId inode;
+  bool expected = false;
+};
 struct CheckEmptiness {
   InodeId directory;
   bool expected = true;
@@ -166,7 +171,7 @@ struct SetEntryCounts {
 };
 
 using Check = std::variant<CheckEntry, CheckInode, CheckParent, CheckEmptiness,
-                           CheckPartitionUnchanged, CheckMisplacedEntry>;
+                           CheckPartitionUnchanged, CheckMisplacedEntry, CheckLossMark>;
 using Effect = std::variant<SetEntry, CreateInode, AddToLinkCount, SetParent, RemovePartition,
                             SetPartitionPermissions, SetDirectoryAttributes, MarkPartitionIdle,
                             SetIdleCounters, ShrinkPartition, AdoptPartition, ExtendLayout,
@@ -190,7 +195,7 @@ Result<EntryState> load_entry_state(storage::View& view, ShardId shard, const Ha
 // Returns the locks that keep the checks of `steps` true and isolate its effects.
 [[nodiscard]] LockClaims list_claims(const ParticipantPlan& steps);
 // Returns kConflict unless every check holds.
-// Error::detail is the directory of a failed CheckParent, and otherwise 0.
+// Error::detail is the inode of a failed CheckParent or CheckLossMark, and otherwise 0.
 // Returns kCorruptData if the effects would lose entries because the rows are damaged.
 Status validate_checks(storage::View& view, const ParticipantPlan& steps);
 

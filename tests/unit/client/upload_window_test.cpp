@@ -21,6 +21,8 @@ class LimitedLink final : public WriteSender {
     co_return "receipt";
   }
   void record_lost_write(ErrorCode /*code*/) override { ADD_FAILURE(); }
+  void record_lost_range(LostRange /*range*/, const FileAuthority& /*authority*/) override {}
+  Task<> store_loss_mark() override { co_return; }
   [[nodiscard]] uint64_t get_committed_size() const override { return 0; }
 
   Duration piece_duration = 80ms;

@@ -1,0 +1,34 @@
+# Loss marks
+
+**Problem.** Only the writer's mount knew that a buffered write had failed. A program that does not check `close` exits with 0, and another machine's `rename` then replaced a finished frame
+with an empty file ([the bug](../bugs/mount-names/other-mount-publishes-failed-write.md)).
+
+## Design
+
+The client stores the range of the lost bytes in the inode's row, as a *loss mark*. A failing `close` or `fsync` returns only after that, in a new session if the old one has ended.
+A rename that has a destination to replace or exchange fails with `EIO` while its source has a mark.
+
+- The rename's plan already has a step on the source's shard. It adds a check there that assumes no mark, and reads the row only after that check has failed. A publish has no further request.
+- A write that covers the start or the end of the range shortens it, and so does a truncation. A resumed or repeated task therefore ends the mark.
+- The row has the change counter of its last truncation to 0, and ignores an older mark. Otherwise a worker that returns from an outage would mark the frame that its successor has written.
+
+`tests/models/loss_marks.py` explores the 81 states of a writer, a second writer and a publisher. Each of its five variants omits one rule and fails.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Record the writer at the create, and refuse the file once that session has expired | It would also cover a dead daemon. But `close` must then clear the record before it returns, which is a second commit for every file whose data is already stored. It misses `ENOSPC` in a live session, and files that were opened and not created. |
+| Refuse every rename and link of a marked file | The file could not be moved aside. Without a destination nothing is destroyed, and a link shares the mark. |
+| Clear the mark when a rename has returned it, as the writer's mount does | A publisher that repeats its rename would destroy the frame. |
+| Clear it at the next write | The writer of another tile would clear it. |
+| Check the files below a renamed directory | The cost of a move would depend on its size. A directory replaces only an empty one. |
+
+## Cost and limits
+
+A failing `close` waits for one more commit, and so for the file's shard. A row has up to 9 more bytes after a truncation to 0.
+
+A mark can be false: the write may have committed before its session ended, or another client may have repeated it without a truncation before the mark arrived.
+One range covers all losses of a file. Such a file replaces another only after that range has been written again; removing the destination first always works.
+
+No mark is stored if the daemon dies, if the export still refuses the writer's changes at its last `close`, or before feature version 5.

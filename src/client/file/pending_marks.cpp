@@ -1,0 +1,55 @@
+#include "client/file/pending_marks.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "client/session/session.h"
+#include "runtime/test_hooks.h"
+
+namespace reelfs::client {
+
+void PendingMarks::add_mark(InodeId inode, LossMark mark, const FileAuthority& authority) {
+  if (mark.range.is_empty()) return;
+  PendingMark& pending = marks_[inode];
+  pending.mark.range.add_range(mark.range);
+  pending.mark.change_counter = std::max(pending.mark.change_counter, mark.change_counter);
+  pending.authority = authority;
+}
+
+Task<Status> PendingMarks::store_mark(Session& session, InodeId inode) {
+  while (has_mark(inode)) {
+    if (sending_inodes_.contains(inode)) {
+      co_await reply_waiters_.wait();
+      continue;
+    }
+    sending_inodes_.insert(inode);
+    const absl::Cleanup end_sending = [this, inode] {
+      sending_inodes_.erase(inode);
+      reply_waiters_.notify_all();
+    };
+    const PendingMark pending = marks_.at(inode);
+    CO_RETURN_IF_ERROR(co_await send_mark(session, inode, pending));
+    if (has_mark(inode) && marks_.at(inode).mark == pending.mark) discard_mark(inode);
+  }
+  co_return Status();
+}
+
+std::vector<InodeId> PendingMarks::list_inodes() const {
+  std::vector<InodeId> inodes;
+  inodes.reserve(marks_.size());
+  for (const auto& [inode, pending] : marks_) inodes.push_back(inode);
+  return inodes;
+}
+
+Task<Status> PendingMarks::send_mark(Session& session, InodeId inode, PendingMark pending) {
+  // Both come with feature version 5.
+  if (!co_await session.get_client().confirm_acl_support()) co_return Status();
+  SetAttributesRequest request{
+      .credentials = pending.authority.credentials, .inode = inode, .loss_mark = pending.mark};
+  if (pending.authority.token.session == session.get_id()) request.token = pending.authority.token;
+  const Result<Attributes> reply = co_await session.call(std::move(request));
+  if (!reply && !has_error(reply, ErrorCode::kStaleInode)) co_return make_error(reply.error());
+  record_coverage("client.loss_mark_stored");
+  co_return Status();
+}
+
+}  // namespace reelfs::client

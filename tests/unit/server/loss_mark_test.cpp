@@ -1,0 +1,112 @@
+// The marks that keep a file with a lost write from replacing another.
+#include "support/cluster_test.h"
+
+namespace reelfs::server {
+namespace {
+
+class LossMarkTest : public ClusterTest {
+ protected:
+  // The session ends while `size` bytes are buffered. Its successor stores the mark.
+  Task<Result<InodeId>> lose_write(EntryName entry, size_t size, bool stores_mark = true) {
+    CO_ASSIGN_OR_RETURN(const auto writer, co_await client::Session::create_session(
+                                               client_->client, std::nullopt, losses_));
+    CO_ASSIGN_OR_RETURN(const auto file, co_await writer->create_file({}, entry));
+    CO_RETURN_IF_ERROR(co_await file->write_at(0, Bytes(std::string(size, 'x'))));
+    writer->abandon_session();
+    EXPECT_TRUE(has_error(co_await file->close_file(), ErrorCode::kSessionExpired));
+    if (stores_mark) CO_RETURN_IF_ERROR(co_await store_mark(file->get_inode()));
+    co_return file->get_inode();
+  }
+  Task<Status> store_mark(InodeId inode) {
+    return losses_->get_pending_marks().store_mark(*session_, inode);
+  }
+  Task<Status> write_range(InodeId inode, uint64_t offset, size_t size, bool truncates = false) {
+    CO_ASSIGN_OR_RETURN(const auto file,
+                        co_await session_->open_file(
+                            {}, inode, {.access_mask = kAccessWrite, .truncates = truncates}));
+    CO_RETURN_IF_ERROR(co_await file->write_at(offset, Bytes(std::string(size, 'x'))));
+    co_return co_await file->close_file();
+  }
+  Task<Status> replace_frame(EntryName source) {
+    return session_->rename_entry({}, std::move(source), frame_);
+  }
+
+  Task<> rename_marked_files_from_many_shards() {
+    for (int index = 0; index < 12; ++index) {
+      CO_ASSERT_OK_AND_ASSIGN(
+          const Attributes directory,
+          co_await session_->create_directory({}, {kRootInode, std::to_string(index)}));
+      const EntryName moved{directory.inode, "moved"};
+      const EntryName link{kRootInode, fmt::format("link-{}", index)};
+      CO_ASSERT_OK_AND_ASSIGN(const InodeId inode,
+                              co_await lose_write({directory.inode, "temporary"}, 100));
+      CO_ASSERT_OK(co_await session_->rename_entry({}, {directory.inode, "temporary"}, moved));
+      CO_ASSERT_OK(co_await session_->link_inode({}, inode, link));
+      const TimePoint start_time = get_loop().get_time();
+      EXPECT_TRUE(has_error(co_await replace_frame(moved), ErrorCode::kIoError));
+      EXPECT_TRUE(has_error(co_await replace_frame(link), ErrorCode::kIoError));
+      EXPECT_TRUE(
+          has_error(co_await session_->rename_entry({}, moved, frame_, RenameMode::kExchange),
+                    ErrorCode::kIoError));
+      EXPECT_LT(get_loop().get_time() - start_time, 500ms);
+    }
+  }
+
+  Task<> write_lost_range_again() {
+    constexpr size_t kSize = kMaximumTransferSize;
+    CO_ASSERT_OK_AND_ASSIGN(const InodeId inode, co_await lose_write(temporary_, kSize));
+    CO_ASSERT_OK(co_await write_range(inode, 0, 10));
+    CO_ASSERT_OK(co_await write_range(inode, kSize - 10, 20));
+    EXPECT_TRUE(has_error(co_await replace_frame(temporary_), ErrorCode::kIoError));
+    CO_ASSERT_OK(co_await write_range(inode, 10, kSize - 20));
+    CO_ASSERT_OK(co_await replace_frame(temporary_));
+  }
+
+  Task<> repeat_task_with_truncation() {
+    for (const bool is_mark_late : {false, true}) {
+      CO_ASSERT_OK_AND_ASSIGN(const InodeId inode,
+                              co_await lose_write(temporary_, 100, !is_mark_late));
+      CO_ASSERT_OK(co_await write_range(inode, 0, 10, /*truncates=*/true));
+      CO_ASSERT_OK(co_await store_mark(inode));
+      CO_ASSERT_OK(co_await replace_frame(temporary_));
+    }
+  }
+
+  void start_with_frame() {
+    start_cluster(make_options(3));
+    ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 100))));
+  }
+
+  const EntryName frame_{kRootInode, "frame"};
+  const EntryName temporary_{kRootInode, "temporary"};
+  std::shared_ptr<client::LostWrites> losses_ = std::make_shared<client::LostWrites>();
+};
+
+TEST_F(LossMarkTest, MarkedFileMovesButReplacesNoFile) {
+  start_with_frame();
+  run_client(rename_marked_files_from_many_shards());
+  expect_intact_files();
+}
+
+TEST_F(LossMarkTest, MarkEndsWhenItsWholeRangeIsWritten) {
+  start_with_frame();
+  run_client(write_lost_range_again());
+}
+
+TEST_F(LossMarkTest, TruncationEndsAStoredMarkAndVoidsALateOne) {
+  start_with_frame();
+  run_client(repeat_task_with_truncation());
+}
+
+TEST_F(LossMarkTest, UserWithoutWriteAccessCannotMarkAFile) {
+  start_with_frame();
+  const InodeId inode = run_client(publish_file("/temporary", 100)).value();
+  const SetAttributesRequest request{.credentials = {UserId(4001), GroupId(4001)},
+                                     .inode = inode,
+                                     .loss_mark = LossMark{{0, 1}, UINT64_MAX}};
+  EXPECT_TRUE(has_error(run_client(session_->call(request)), ErrorCode::kAccessDenied));
+  EXPECT_TRUE(is_ok(run_client(replace_frame(temporary_))));
+}
+
+}  // namespace
+}  // namespace reelfs::server
