@@ -16,15 +16,16 @@ Result<ByteRange> make_writable_range(uint64_t offset, uint64_t length) {
 }
 
 // The write and its times are one step of the change counter, which a client can recognize as its
-// own.
-bool try_set_times(const WriteRequest& write, const ChangeContext& context, InodeRow& row) {
+// own. But clients take one step that keeps the modification time for a change of other attributes.
+bool try_set_times(const WriteRequest& write, const ChangeContext& context, FileTime previous_time,
+                   InodeRow& row) {
   const WriteTimes times = write.times.value_or(WriteTimes());
   SetAttributesRequest changes{.credentials = write.credentials,
                                .modification_time = TimeUpdate{times.modification_time}};
   if (times.access_time) changes.access_time = TimeUpdate{times.access_time};
   const auto change_counter = row.change_counter;
   const Status status = apply_attribute_changes(changes, context, row);
-  row.change_counter = change_counter;
+  if (row.modification_time != previous_time) row.change_counter = change_counter;
   return status.has_value();
 }
 
@@ -135,8 +136,9 @@ Task<Result<WriteResponse>> commit_write(ShardLeader& leader, CommitWriteRequest
           for (const Extent& extent : request.uploaded_extents)
             row.lost_range.remove_range({extent.offset, extent.get_end()});
           const ChangeContext context = leader.make_change_context();
+          const FileTime previous_time = row.modification_time;
           record_content_change(row, write.credentials, context);
-          has_set_times = write.times && try_set_times(write, context, row);
+          has_set_times = write.times && try_set_times(write, context, previous_time, row);
         }
         return WriteResponse{make_attributes(write.inode, row), range.begin, has_set_times};
       });
