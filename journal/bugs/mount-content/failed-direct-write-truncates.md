@@ -29,6 +29,9 @@ A failed inspection therefore causes an error, and never a loss.
 
 **Test.** Five of the eight cases of `MountFailedDirectWriteTest` failed before the fix. Half of them use a daemon in its own PID namespace. The report's script passes.
 
+A second tester (a model) found two mistakes in the first version, both for callers that cannot be inspected. `ftruncate` after `O_TRUNC` gave `EINTR` beside another writable descriptor,
+so the newest handle now has a range of its own. A truncation to the present size kept setuid, which a hole beyond the end now clears. Each has a further case of that test.
+
 **Cost.** For a caller that cannot be inspected, `ftruncate` gives `EINTR` if another client has changed the size since the caller's open or lock, and the new size lies between
 the old and the current one. Such a daemon also sends itself a setattr when a lock or an open finds a changed size of a file that is open for writing. A failed direct write can still
 advance the modification time.

@@ -17,6 +17,8 @@ It then answers the call's other requests without a commit. If it cannot read th
 
 **Test.** `MountSplitWriteTest.AppendOfTwoRequestsIsAtomic`, which pauses the call between its requests, and the first two tests of `MountAppendTest` failed before the fix. The report's script passes.
 
+A second tester (a model) killed the caller between its requests. The kernel's size then stayed too small for the next lock holder, whose store was lost, so the first request now records the file's size.
+
 **Cost.** Each `writev` that appends, and each `write` that is split, reads its caller's memory on another thread. A split call has one commit instead of several.
 
 **Still open.** Such a call is torn if it comes through AIO or io_uring, or from a 32-bit program or a caller that the daemon cannot inspect.

@@ -163,7 +163,8 @@ Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttrib
   if (changes.modification_time) {
     CO_RETURN_IF_ERROR(co_await collect_invalidated_pages(request.get_state(), node));
   }
-  if (handle) CO_RETURN_IF_ERROR(co_await exclude_implicit_truncation(request, node, changes));
+  if (handle)
+    CO_RETURN_IF_ERROR(co_await exclude_implicit_truncation(request, node, *handle, changes));
   CO_ASSIGN_OR_RETURN(Attributes attributes,
                       co_await change_attributes(request, std::move(changes), handle));
   if (truncates) {

@@ -69,6 +69,17 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   }
 }
 
+// The kernel has `size` when the open of the handle `id` returns.
+void record_opened_size(Request& request, KernelNodeId node, HandleId id, uint64_t size) {
+  const auto& handles = request.get_state().writable_handles;
+  const auto first = handles.lower_bound({node, HandleId()});
+  if (first == handles.end() || first->first >= std::pair(node, id)) {
+    get_file_size(request, node).reset_possible_sizes(size);
+  } else if (handles.contains({node, id})) {
+    get_file_size(request, node).reset_possible_sizes(size, id);
+  }
+}
+
 std::unique_ptr<FileHandle> unregister_handle(MountState& state, HandleId id) {
   std::unique_ptr<FileHandle> handle = state.files.take_handle(id);
   state.nodes.get_node(handle->node).file_size.remove_handle(id);
@@ -112,12 +123,11 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
   } else if (!co_await refresh_kernel_file_size(request.get_state(), node, *file)) {
     file_info.direct_io = 1;
   }
-  if (KernelFileSize& file_size = get_file_size(request, node);
-      file_size.is_confirmed(file_size.get_version()) &&
-      !has_writable_handle(request.get_state(), node)) {
-    file_size.reset_possible_sizes(file_size.get_newest_size());
-  }
   register_handle(request, node, std::move(credentials), std::move(file), file_info);
+  if (const KernelFileSize& file_size = get_file_size(request, node);
+      file_size.is_confirmed(file_size.get_version())) {
+    record_opened_size(request, node, HandleId(file_info.fh), file_size.get_newest_size());
+  }
   if (fuse_reply_open(request.take_handle(), &file_info) != 0) {
     discard_handle(request.get_state(), HandleId(file_info.fh));
   }
@@ -164,10 +174,9 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
     entry.attr.st_size = static_cast<off_t>(
         co_await prepare_size_reply(request, node, attributes, /*holds_inode_lock=*/false));
   }
-  if (!has_writable_handle(request.get_state(), node))
-    get_file_size(request, node).reset_possible_sizes(entry.attr.st_size);
   request.get_state().nodes.get_node(node).creating_thread = request.get_thread_id();
   register_handle(request, node, std::move(credentials), std::move(*file), file_info);
+  record_opened_size(request, node, HandleId(file_info.fh), entry.attr.st_size);
   if (fuse_reply_create(request.take_handle(), &entry, &file_info) != 0) {
     discard_handle(request.get_state(), HandleId(file_info.fh));
     request.get_state().nodes.forget_lookups(node, 1);

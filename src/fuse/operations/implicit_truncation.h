@@ -14,7 +14,7 @@ namespace reelfs::fuse {
 // Requires `changes` with a size, from a setattr with a handle. If that may be the kernel's own, it
 // removes a size that the file already has, and fails for any other. The repetition of an ftruncate
 // succeeds once the kernel has the file's current size.
-Task<Status> exclude_implicit_truncation(Request& request, KernelNodeId id,
+Task<Status> exclude_implicit_truncation(Request& request, KernelNodeId id, HandleId handle,
                                          SetAttributesRequest& changes);
 
 }  // namespace reelfs::fuse

@@ -133,6 +133,7 @@ Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
   const PageCacheState::LockHolder lock_holder(node.page_cache);
   const absl::Cleanup cleanup = [&node] { end_change(node.page_cache); };
   absl::Cleanup on_failure = [&node] { node.page_cache.forget_refresh(); };
+  node.file_size.get_possible_sizes().record_lock_holder(write.handle);
   // The kernel can take this size although the request fails, if an earlier part has succeeded.
   node.file_size.get_possible_sizes().raise_maximum(write.get_span().end);
   if (write.is_cached) {
@@ -157,6 +158,11 @@ Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
   if (write.get_span().end > node.file_size.get_size())
     co_await wait_for_lowering_callers(request.get_state(), id);
   node.file_size.record_extension(write.get_span().end, open->file->get_known_size());
+  // The kernel never gets the size of the whole append if its caller is killed.
+  if (const auto& append = request.get_state().files.get_handle(write.handle).split_append;
+      append && !append->remaining_data.empty()) {
+    node.file_size.observe_size(open->file->get_known_size());
+  }
   // After an append to a file that has shrunk, the kernel restores its old size.
   if (open->file->get_known_size() < write.get_span().end) {
     record_size_reply(request, id, write.get_span().end, /*holds_inode_lock=*/true);

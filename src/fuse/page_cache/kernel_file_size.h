@@ -17,7 +17,6 @@
 
 namespace reelfs::fuse {
 
-using HandleId = StrongId<struct HandleIdTag, uint64_t>;
 // Counts the changes of a file's size that the mount has seen.
 using SizeVersion = StrongId<struct SizeVersionTag, uint64_t>;
 
@@ -48,7 +47,7 @@ class KernelFileSize {
   // bytes.
   void record_extension(uint64_t end, uint64_t file_size) {
     raise_size(end);
-    possible_sizes_.minimum = std::max(possible_sizes_.minimum, end);
+    possible_sizes_.raise_minimum(end);
     if (file_size < end) observe_size(file_size);
   }
   // `expected_size` is the result of get_newest_size at the start of the read.
@@ -160,7 +159,12 @@ class KernelFileSize {
   [[nodiscard]] PossibleSizes& get_possible_sizes() { return possible_sizes_; }
   // Requires that the kernel has `size` when the next write takes the inode lock.
   void reset_possible_sizes(uint64_t size) {
-    possible_sizes_ = {size, store_ ? std::max(size, possible_sizes_.maximum) : size};
+    possible_sizes_ = {{make_size_range(size), make_size_range(size)}};
+  }
+  // The same for the next write through `handle`.
+  void reset_possible_sizes(uint64_t size, HandleId handle) {
+    possible_sizes_.ranges[1] = make_size_range(size);
+    possible_sizes_.newest_handle = handle;
   }
 
   [[nodiscard]] EndReaders& get_readers() { return readers_; }
@@ -178,6 +182,9 @@ class KernelFileSize {
   void transfer_state(auto& archive);
 
  private:
+  [[nodiscard]] PossibleSizes::Range make_size_range(uint64_t size) const {
+    return {size, store_ ? std::max(size, possible_sizes_.ranges[0].maximum) : size};
+  }
   void lower_size(uint64_t size) {
     if (size >= size_) return;
     size_ = size;

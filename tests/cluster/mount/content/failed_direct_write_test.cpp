@@ -100,5 +100,22 @@ TEST_P(MountFailedDirectWriteTest, TruncationSucceedsAfterAnOpenALockOrAnOwnWrit
   EXPECT_EQ(read_remote_file(), "pad");
 }
 
+TEST_P(MountFailedDirectWriteTest, TruncationSucceedsAfterATruncatingOpenBesideAnotherWriter) {
+  const FileDescriptor other_file = open_file("c/file");
+  for (const int flags : {O_RDWR | O_TRUNC, O_RDWR | O_CREAT | O_TRUNC}) {
+    ASSERT_TRUE(write_file_text(other_file, "pixels"));
+    EXPECT_EQ(ftruncate(open_file("c/file", flags).get_value(), 3), 0);
+    EXPECT_EQ(read_remote_file(), std::string(3, '\0'));
+  }
+}
+
+TEST_P(MountFailedDirectWriteTest, TruncationToThePresentSizeClearsSetuid) {
+  EXPECT_TRUE(run_script(R"sh(
+    printf tile >c/file; chmod 6777 c/file
+    setpriv --reuid 4001 --regid 4001 --clear-groups perl -e 'truncate(STDOUT, 4) or die $!' 1<>c/file
+    [[ $(stat -c %a b/file) == 777 ]]
+  )sh"));
+}
+
 }  // namespace
 }  // namespace reelfs::cluster_test
