@@ -18,6 +18,8 @@
 
 namespace reelfs::client {
 
+class FenceTable;
+
 // Sessions of one Client share its connections; give a session its own Client for its own
 // connections. Construct and use it on one event loop. It must outlive its sessions.
 class Client {
@@ -66,6 +68,9 @@ class Client {
   void set_upload_size(uint32_t upload_size) { upload_size_ = upload_size; }
   [[nodiscard]] RequestRouter& get_router() { return router_; }
   [[nodiscard]] CapabilityTable& get_capabilities() { return *capabilities_; }
+  // `table` may be null, which is the default.
+  void set_fence_table(FenceTable* table) { fence_table_ = table; }
+  [[nodiscard]] FenceTable* get_fence_table() const { return fence_table_; }
   [[nodiscard]] MemoryBudget& get_write_budget() { return write_budget_; }
   [[nodiscard]] UploadWindow& get_upload_window() { return upload_window_; }
   [[nodiscard]] ReadCachePool& get_read_caches() { return read_caches_; }
@@ -94,6 +99,7 @@ class Client {
   ClientOptions options_;
   std::shared_ptr<CapabilityTable> capabilities_ =
       options_.capabilities ? options_.capabilities : std::make_shared<CapabilityTable>();
+  FenceTable* fence_table_ = nullptr;
   NodePool nodes_;
   RequestRouter router_;
   FailoverState failover_;

@@ -121,7 +121,7 @@ struct MountState {
   client::Client client;
   SessionProvider sessions;
   KernelConnection kernel;
-  Supervisor supervisor;
+  Supervisor supervisor{options, client};
   RequestGate request_gate{kernel};
   NodeTable nodes;
   FileNotifier file_notifier;

@@ -15,9 +15,9 @@ copy of it restores the network if the job is still there. That copy fails befor
 failure, and started late. Outgoing connections now close with a reset, which discards their unacknowledged output, and a node reads nothing from a
 client that has closed its connection. `MountBlockedJobTest.NoUnreadChangeAppliesAfterTheDaemonHasDied` failed before. This costs one `poll` per read from a client.
 
-**Still open.** A change that a node has read before the reset reaches it can still commit. To exclude that, calls would have to block until the cluster has
-ended the session, and they are promised to fail within 0.5 s. `MountKnownIssueTest.NoStartedChangeAppliesAfterTheDaemonHasDied` is an expected failure.
-The same holds after `umount -f`. Stores to a mapping without a descriptor are committed after the exit.
+A change that a node had read before the reset could still commit, until [a later fix](change-after-daemon-death.md).
+
+**Still open.** That remains after `umount -f`. Stores to a mapping without a descriptor are committed after the exit.
 
 An exit sends no request that the mount could delay. In Linux 6.1, `fuse_vma_close` starts the write-back, `fuse_writepages_send` ends it after copying the pages, and
 `fuse_file_release` is asynchronous. With libfuse's `passthrough_ll` example stopped, such a process is reaped too, and its store arrives later. Linux 7.3 waits.

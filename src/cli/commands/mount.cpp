@@ -7,6 +7,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/config/client_config.h"
+#include "fuse/kernel/fence_process.h"
 #include "fuse/restart/restart_request.h"
 
 namespace reelfs::cli {
@@ -61,6 +62,8 @@ Status serve_file_system(MountArguments arguments, fuse::Predecessor* predecesso
                                  std::chrono::microseconds(arguments.busy_poll_microseconds),
                                  {.handshake_thread_count = 1});
   };
+  if (const std::optional<int> table = fuse::find_inherited_fence_table())
+    return fuse::send_inherited_fences(*table, arguments.options, create_process);
   return predecessor == nullptr
              ? fuse::run_mount(arguments.options, create_process)
              : fuse::resume_mount(arguments.options, create_process, *predecessor);

@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "protocol/conditional_operations.h"
-#include "protocol/lock_operations.h"
+#include "runtime/wait_for_all.h"
 
 namespace reelfs::client {
 namespace {
@@ -15,6 +14,26 @@ constexpr LockOwnerId kFenceLockOwner{std::numeric_limits<uint64_t>::max()};
 
 bool is_same_entry(const std::optional<EntryName>& left, const std::optional<EntryName>& right) {
   return left && right && left->directory == right->directory && left->name == right->name;
+}
+
+FenceRequest make_fence_request(RequestId id, const MutationTargets& targets) {
+  // The slot's next request starts a new generation, so it never has this sequence.
+  id.sequence = id.sequence.get_next();
+  if (targets.entry) {
+    return RemoveExpectedDirectoryRequest{
+        .id = id, .entry = *targets.entry, .expected_directory = kFenceDirectory};
+  }
+  return SetLockRequest{id, targets.inode, {id.session, kFenceLockOwner, LockFamily::kFlock}};
+}
+
+// A reply that is not recorded, such as kSessionExpired, is also that of every copy of the
+// mutation.
+Task<> send_fence_request(Client& client, Route& route, FenceRequest fence) {
+  if (const auto* removal = std::get_if<RemoveExpectedDirectoryRequest>(&fence)) {
+    static_cast<void>(co_await client.call(route, *removal));
+  } else {
+    static_cast<void>(co_await client.call(route, std::get<SetLockRequest>(fence)));
+  }
 }
 
 }  // namespace
@@ -42,22 +61,36 @@ Task<> CancelledMutations::wait_for_fences(MutationTargets targets) {
   }
 }
 
-// A reply that is not recorded, such as kSessionExpired, is also that of every copy of the
-// mutation.
+// The locks of a dead client end with its session.
+void CancelledMutations::record_fence(const RequestId& id, const MutationTargets& targets) {
+  FenceTable* table = client_.get_fence_table();
+  if (table == nullptr || targets.is_lock_change) return;
+  FenceRequest fence = make_fence_request(id, targets);
+  std::visit([this](auto& request) { client_.get_capabilities().attach_capabilities(request); },
+             fence);
+  table->add_fence(id, fence);
+}
+
+void CancelledMutations::forget_fence(const RequestId& id) {
+  if (FenceTable* table = client_.get_fence_table()) table->remove_fence(id);
+}
+
 Task<> CancelledMutations::send_fence(std::list<CancelledMutation>::iterator mutation) {
-  // The slot's next request starts a new generation, so it never has this sequence.
-  RequestId id = mutation->id;
-  id.sequence = id.sequence.get_next();
-  if (const MutationTargets& targets = mutation->targets; targets.entry) {
-    static_cast<void>(co_await client_.call(
-        route_, RemoveExpectedDirectoryRequest{
-                    .id = id, .entry = *targets.entry, .expected_directory = kFenceDirectory}));
-  } else {
-    const FileLock unlock{id.session, kFenceLockOwner, LockFamily::kFlock};
-    static_cast<void>(co_await client_.call(route_, SetLockRequest{id, targets.inode, unlock}));
-  }
+  co_await send_fence_request(client_, route_, make_fence_request(mutation->id, mutation->targets));
+  forget_fence(mutation->id);
   mutations_.erase(mutation);
   waiters_.notify_all();
+}
+
+Task<Status> send_fence_requests(Client& client, std::vector<FenceRequest> requests) {
+  CO_RETURN_IF_ERROR(co_await client.discover_nodes());
+  Route route = client.create_route();
+  std::vector<Task<>> calls;
+  calls.reserve(requests.size());
+  for (FenceRequest& request : requests)
+    calls.push_back(send_fence_request(client, route, std::move(request)));
+  co_await wait_for_all(std::move(calls));
+  co_return Status();
 }
 
 }  // namespace reelfs::client

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/client.h"
+#include "client/session/fence_table.h"
 #include "runtime/wait_list.h"
 
 namespace reelfs::client {
@@ -16,6 +17,7 @@ struct MutationTargets {
     if constexpr (requires { request.entry; }) targets.entry = request.entry;
     if constexpr (requires { request.source; }) targets.source = request.source;
     if constexpr (requires { request.inode; }) targets.inode = request.inode;
+    targets.is_lock_change = requires { request.lock; };
     return targets;
   }
   [[nodiscard]] bool has_overlap(const MutationTargets& other) const;
@@ -24,6 +26,7 @@ struct MutationTargets {
   std::optional<EntryName> entry;
   std::optional<EntryName> source;
   InodeId inode;
+  bool is_lock_change = false;
 };
 
 // The mutations of one session that were cancelled while their outcome was unknown. They are not
@@ -36,14 +39,16 @@ class CancelledMutations {
   class Guard {
    public:
     Guard(CancelledMutations& owner, RequestId id, MutationTargets targets)
-        : owner_(&owner), id_(id), targets_(std::move(targets)) {}
+        : owner_(&owner), id_(id), targets_(std::move(targets)) {
+      owner.record_fence(id_, targets_);
+    }
     Guard(const Guard&) = delete;
     Guard& operator=(const Guard&) = delete;
     ~Guard() {
       if (owner_ != nullptr) owner_->mutations_.push_back({id_, std::move(targets_)});
     }
 
-    void mark_answered() { owner_ = nullptr; }
+    void mark_answered() { std::exchange(owner_, nullptr)->forget_fence(id_); }
 
    private:
     CancelledMutations* owner_;
@@ -66,6 +71,9 @@ class CancelledMutations {
     bool is_fence_started = false;
   };
 
+  // These two update the client's FenceTable, if it has one.
+  void record_fence(const RequestId& id, const MutationTargets& targets);
+  void forget_fence(const RequestId& id);
   Task<> send_fence(std::list<CancelledMutation>::iterator mutation);
 
   Client& client_;
@@ -74,5 +82,9 @@ class CancelledMutations {
   WaitList waiters_;
   TaskScope scope_;
 };
+
+// Sends the fences of another process. `client` must have no session, whose capabilities would
+// replace theirs.
+Task<Status> send_fence_requests(Client& client, std::vector<FenceRequest> requests);
 
 }  // namespace reelfs::client

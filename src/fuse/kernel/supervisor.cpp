@@ -107,13 +107,15 @@ void close_other_descriptors(std::initializer_list<int> kept_descriptors) {
 }
 
 // Runs in the child of a process with threads, so it must not allocate.
-[[noreturn]] void run_supervisor(SupervisorFiles files, SupervisorMemory& memory) {
+[[noreturn]] void run_supervisor(SupervisorFiles files, SupervisorMemory& memory,
+                                 const FenceProcess& fence_process) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   // Killing the daemon by its name must leave this process running.
   prctl(PR_SET_NAME, "fuse-supervisor");
-  close_other_descriptors({files.device, files.abort, files.daemon_status, files.exit_pipe});
+  close_other_descriptors({files.device, files.abort, files.daemon_status, files.exit_pipe,
+                           fence_process.get_descriptor()});
   raise_supervisor_priority();
   // Loads and locks the pages of that function.
   send_attribute_invalidation(files.device, FUSE_ROOT_ID);
@@ -132,6 +134,7 @@ void close_other_descriptors(std::initializer_list<int> kept_descriptors) {
   if (!memory.is_abort_enabled) _exit(EXIT_SUCCESS);
   // A killed fill thread still applies the reply that it has received.
   send_attribute_invalidation(files.device, memory.fill_node);
+  fence_process.send_fences(files.device);
   _exit(write(files.abort, "1", 1) == 1 ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
@@ -160,19 +163,22 @@ Status Supervisor::fork_process(int device_descriptor, dev_t device) {
                              MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) return make_system_error("map", "the supervisor's memory");
   memory_ = std::construct_at(static_cast<SupervisorMemory*>(address));
+  RETURN_IF_ERROR(fence_process_.prepare_process(options_));
   const pid_t child = fork();
   if (child < 0) return make_system_error("fork", "the supervisor");
   if (child == 0)
     run_supervisor(
         {device_descriptor, abort_file.get_value(), status_file.get_value(), read_end.get_value()},
-        *memory_);
+        *memory_, fence_process_);
   // Killing the daemon's process group must leave the child running.
   setpgid(child, child);
   process_id_ = child;
+  client_.set_fence_table(&fence_process_.get_table());
   return {};
 }
 
 Supervisor::~Supervisor() {
+  client_.set_fence_table(nullptr);
   if (process_id_ != 0) {
     kill(process_id_, SIGKILL);
     waitpid(process_id_, nullptr, 0);

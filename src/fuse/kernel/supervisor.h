@@ -7,7 +7,8 @@
 //
 // The kernel fails a mount's calls when the last descriptor of its device is closed. But a thread
 // that invalidates pages keeps the device open while it waits, uninterruptibly, for the daemon's
-// reply to a read or a write-back. So the supervisor aborts the connection when the daemon dies.
+// reply to a read or a write-back. So the supervisor aborts the connection when the daemon dies,
+// after it has fenced the unanswered changes; see fence_process.h.
 //
 // See journal/design/mount-supervisor.md.
 #pragma once
@@ -15,6 +16,7 @@
 #include <sys/types.h>
 
 #include "base/result.h"
+#include "fuse/kernel/fence_process.h"
 #include "fuse/kernel/suspend_guard.h"
 #include "fuse/nodes/node_table.h"
 #include "runtime/real/file_descriptor.h"
@@ -25,7 +27,8 @@ struct SupervisorMemory;
 
 class Supervisor {
  public:
-  Supervisor() = default;
+  Supervisor(const MountOptions& options, client::Client& client)
+      : options_(options), client_(client) {}
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;
   // Ends the process without an abort.
@@ -47,6 +50,9 @@ class Supervisor {
  private:
   Status fork_process(int device_descriptor, dev_t device);
 
+  const MountOptions& options_;
+  client::Client& client_;
+  FenceProcess fence_process_;
   pid_t process_id_ = 0;
   // Shared with the process.
   SupervisorMemory* memory_ = nullptr;

@@ -138,31 +138,6 @@ class MountKnownRaceTest : public MountOpenFilesTest {
   }
 };
 
-// The leader of the root's shard reads the request while it has no majority.
-TEST_F(MountKnownIssueTest, NoStartedChangeAppliesAfterTheDaemonHasDied) {
-  ASSERT_TRUE(run_script(R"sh(
-    touch b/frame; mkdir c
-    leader=$(reelfs status --config cluster/client.toml --json | jq '.shards[0].leader // 0' || true)
-    follower_pids=$(jq "del(.nodes[$leader]).nodes[].pid" cluster/cluster.json)
-    reelfs mount --config cluster/client.toml --foreground \
-      --server "$(jq -r ".nodes[$leader].address" cluster/cluster.json)" c &>c.log &
-    daemon_pid=$!
-    trap 'kill -CONT $follower_pids; umount -lc c' EXIT
-    until mountpoint -q c; do kill -0 $daemon_pid; sleep 0.05; done
-    exec 3< <(exec perl -e '$| = 1; open(F, ">>c/frame") or die $!; kill("STOP", @ARGV);
-      print "\n"; syswrite(F, "obsolete\n")' $follower_pids)
-    read -r _ <&3
-    sleep 0.1
-    kill -KILL $daemon_pid
-    wait $! $daemon_pid || true
-    kill -CONT $follower_pids
-    echo successor >>b/frame
-  )sh"));
-  const std::string content = read_file_text(open_file("b/frame"));
-  if (content == "successor\n") GTEST_SKIP() << "the append was not committed";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "successor\n"), "obsolete");
-}
-
 using MountBlockedJobTest = MountKnownRaceTest;
 
 TEST_F(MountBlockedJobTest, NoUnreadChangeAppliesAfterTheDaemonHasDied) {
@@ -172,8 +147,9 @@ TEST_F(MountBlockedJobTest, NoUnreadChangeAppliesAfterTheDaemonHasDied) {
       get_node(0).address)));
   EXPECT_TRUE(run_beside_blocked_job(R"(unlink("frame"))", R"sh(
     kill -KILL $daemon_pid
-    wait $job_pid $daemon_pid || true
+    wait $daemon_pid || true
     kill -CONT $node_pid
+    wait $job_pid || true
     touch a/other
     sleep 2
     stat b/frame

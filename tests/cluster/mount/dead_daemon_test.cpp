@@ -1,0 +1,72 @@
+// The changes that a daemon has sent before its death.
+#include "cluster/support/mount_open_files_fixture.h"
+
+namespace reelfs::cluster_test {
+namespace {
+
+class MountDeadDaemonTest : public MountOpenFilesTest {
+ protected:
+  // Kills the daemon of `c` while a paused node has an append of the job job_pid in its socket.
+  // `script` runs once the mount refuses new calls.
+  [[nodiscard]] Outcome run_after_death(const std::string& script) const {
+    return run_script(fmt::format("node_pid={}", get_node(0).pid) + R"sh(
+      source functions
+      start_daemon c
+      trap 'kill -CONT $node_pid; umount -lc c || true' EXIT
+      perl -e 'open(F, ">>c/frame") or die $!; $data = "x" x 200000; syswrite(F, $data);
+        kill("STOP", @ARGV);
+        1 while grep { open(S, $_) && <S> !~ /\) T / } glob("/proc/$ARGV[0]/task/*/stat");
+        syswrite(F, $data)' $node_pid &
+      job_pid=$!
+      until [[ $(cut -d ' ' -f 3 /proc/$node_pid/stat) == T ]] &&
+        ss -Htn | awk '{ size += $2 + $3 } END { exit size < 200000 }'; do sleep 0.02; done
+      kill -KILL $daemon_pid
+      until { stat -f c 2>&1 || true; } | grep 'not connected'; do sleep 0.02; done
+    )sh" + script);
+  }
+};
+
+TEST_F(MountDeadDaemonTest, JobExitsOnlyAfterItsChangeIsFenced) {
+  EXPECT_TRUE(run_after_death(R"sh(
+    if timeout 1 tail --pid=$job_pid -s 0.05 -f /dev/null; then echo "the job has exited"; exit 1; fi
+    kill -CONT $node_pid
+    timeout 60 tail --pid=$job_pid -s 0.05 -f /dev/null
+  )sh"));
+}
+
+TEST_F(MountDeadDaemonTest, ForcedUnmountEndsTheWaitForTheFence) {
+  EXPECT_TRUE(run_after_death(R"sh(
+    umount -fc c || true
+    timeout 60 tail --pid=$job_pid -s 0.05 -f /dev/null
+  )sh"));
+}
+
+using MountStartedChangeTest = MountSemanticsTest;
+
+// The leader of the root's shard reads the request while it has no majority.
+TEST_F(MountStartedChangeTest, NoStartedChangeAppliesAfterTheDaemonHasDied) {
+  ASSERT_TRUE(run_script(R"sh(
+    touch b/frame; mkdir c
+    leader=$(reelfs status --config cluster/client.toml --json | jq '.shards[0].leader // 0' || true)
+    follower_pids=$(jq "del(.nodes[$leader]).nodes[].pid" cluster/cluster.json)
+    reelfs mount --config cluster/client.toml --foreground \
+      --server "$(jq -r ".nodes[$leader].address" cluster/cluster.json)" c &>c.log &
+    daemon_pid=$!
+    trap 'kill -CONT $follower_pids; umount -lc c' EXIT
+    until mountpoint -q c; do kill -0 $daemon_pid; sleep 0.05; done
+    exec 3< <(exec perl -e '$| = 1; open(F, ">>c/frame") or die $!; kill("STOP", @ARGV);
+      print "\n"; syswrite(F, "obsolete\n")' $follower_pids)
+    read -r _ <&3
+    sleep 0.1
+    kill -KILL $daemon_pid
+    wait $daemon_pid || true
+    kill -CONT $follower_pids
+    wait $! || true
+    { cat b/frame; echo successor; } >expected
+    echo successor >>b/frame
+    cmp expected b/frame
+  )sh"));
+}
+
+}  // namespace
+}  // namespace reelfs::cluster_test
