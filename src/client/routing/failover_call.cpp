@@ -176,6 +176,11 @@ Task<> FailoverCall::run_attempt(size_t node_index, TimePoint start_time) {
   const bool was_suspected = nodes_.get_selector().is_suspected(node_index);
   Status status = co_await attempt_(channel, attempt_count_++ > 0);
   pending_nodes_.erase(std::ranges::find(pending_nodes_, node_index));
+  if (!status && channel.has_failed()) {
+    nodes_.record_silence(route_);
+  } else {
+    nodes_.record_answer();
+  }
   if (status) {
     const TimePoint now = get_loop().get_time();
     nodes_.get_health(node_index).last_reply_times[traits_.is_bulk ? 1 : 0] = now;

@@ -25,6 +25,12 @@ constexpr Duration kUnprobedSuspicionDuration = 10s;
 // limit on their rate, the clients of a restarting cluster would connect to all of its nodes.
 constexpr Duration kSuspicionInterval = 1s;
 constexpr int kSuspicionBurstCount = 2;
+// That rate is too low for a client whose session is at stake. In this part of an outage, it probes
+// every node once per period, which is below the 7 s by which the expiry exceeds the promised 60 s.
+constexpr Duration kSearchStartDelay = 40s;
+constexpr Duration kSearchEndDelay = 90s;
+constexpr Duration kSearchPeriod = 3s;
+constexpr Duration kMinimumSearchInterval = 10ms;
 
 // True while the home node of `route` is suspected and another node is not. Only suspicions advance
 // the search for a reachable node, so ending them would restart it at the best ranks.
@@ -124,6 +130,47 @@ void NodePool::suspect_node(size_t node_index, const Route& route) {
   if (!requires_probe)
     suspicion_budget_time_ = std::max(suspicion_budget_time_, now) + kSuspicionInterval;
   scope_.spawn_task(restore_node_later(node_index, route, requires_probe));
+}
+
+void NodePool::record_silence(const Route& route) {
+  if (!outage_start_time_) outage_start_time_ = get_loop().get_time();
+  if (is_search_due() && !std::exchange(is_searching_, true))
+    scope_.spawn_task(search_reachable_node(route));
+}
+
+// With uses_all_lanes_, every suspected node is probed anyway.
+bool NodePool::is_search_due() const {
+  if (!outage_start_time_ || uses_all_lanes_) return false;
+  const Duration duration = get_loop().get_time() - *outage_start_time_;
+  return duration >= kSearchStartDelay && duration < kSearchEndDelay;
+}
+
+Task<> NodePool::search_reachable_node(Route route) {
+  record_coverage("client.node_search_started");
+  size_t node_index = get_loop().generate_random() % selector_.get_node_count();
+  while (is_search_due()) {
+    node_index = (node_index + 1) % selector_.get_node_count();
+    if (selector_.is_member(node_index)) scope_.spawn_task(probe_node(node_index, route));
+    co_await sleep_for(std::max(kSearchPeriod / static_cast<int64_t>(selector_.get_node_count()),
+                                kMinimumSearchInterval));
+    // The handshake may wait behind those of all other clients, and more would add to that.
+    if (get_channel(node_index, route).is_accepted()) co_await sleep_for(kProbeTimeout);
+  }
+  is_searching_ = false;
+}
+
+// A node that answers becomes the only one that is not suspected.
+Task<> NodePool::probe_node(size_t node_index, Route route) {
+  const auto reply =
+      co_await get_channel(node_index, route).call(ListNodesRequest(), kProbeTimeout);
+  if (!reply || !is_search_due()) co_return;
+  record_answer();
+  restore_node(node_index);
+  for (size_t index = 0; index < selector_.get_node_count(); ++index) {
+    if (index == node_index || selector_.is_suspected(index)) continue;
+    selector_.set_suspected(index, true);
+    scope_.spawn_task(restore_node_later(index, route, selector_.is_home_node(route, index)));
+  }
 }
 
 void NodePool::avoid_node(const AvoidNodeNotice& notice) {

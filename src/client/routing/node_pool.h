@@ -32,6 +32,9 @@ class NodePool {
   }
   bool are_all_seeds_untrusted(const Route& route, CallTraits traits);
 
+  // One of these follows each attempt of a call, depending on whether its channel has failed.
+  void record_answer() { outage_start_time_.reset(); }
+  void record_silence(const Route& route);
   // Avoids a node at which a request of `route` has failed.
   void suspect_node(size_t node_index, const Route& route);
   void restore_node(size_t node_index) { selector_.set_suspected(node_index, false); }
@@ -55,6 +58,9 @@ class NodePool {
   void avoid_node(const AvoidNodeNotice& notice);
   Task<> end_avoidance_later(size_t node_index, Duration delay);
   Task<> restore_node_later(size_t node_index, Route route, bool requires_probe);
+  [[nodiscard]] bool is_search_due() const;
+  Task<> search_reachable_node(Route route);
+  Task<> probe_node(size_t node_index, Route route);
 
   const ClientOptions& options_;
   WaitList gateway_watchers_;
@@ -68,6 +74,9 @@ class NodePool {
   bool has_received_reply_ = false;
   // Advances by kSuspicionInterval with each unprobed suspicion.
   TimePoint suspicion_budget_time_;
+  // The first failure of a channel since any node has answered.
+  std::optional<TimePoint> outage_start_time_;
+  bool is_searching_ = false;
   TaskScope scope_;
 };
 

@@ -63,6 +63,7 @@ class NodeSelector {
   void set_avoided(size_t index, bool is_avoided);
   NodeHealth& get_health(size_t index) { return nodes_[index].health; }
 
+  [[nodiscard]] size_t get_node_count() const { return nodes_.size(); }
   [[nodiscard]] const std::string& get_address(size_t index) const { return nodes_[index].address; }
   [[nodiscard]] std::optional<size_t> find_node(const std::string& address) const;
   [[nodiscard]] bool is_suspected(size_t index) const { return nodes_[index].is_suspected; }

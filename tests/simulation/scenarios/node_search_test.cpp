@@ -8,9 +8,9 @@ class NodeSearchTest : public HandoverFixture {
  protected:
   static constexpr uint32_t kNodeCount = 48;
 
-  void SetUp() override {
+  void start_workers(int worker_count) {
     start_cluster(make_disk_options(kNodeCount, 0, 60min));
-    for (int index = 0; index < 16; ++index) {
+    for (int index = 0; index < worker_count; ++index) {
       const SimulatedClient worker = cluster_->start_client();
       auto& loop = worker.process.get_main_loop();
       client::Session& session = worker.process.adopt_object(
@@ -47,6 +47,7 @@ class NodeSearchTest : public HandoverFixture {
 };
 
 TEST_F(NodeSearchTest, ClientsFindTheOnlyReachableNode) {
+  start_workers(16);
   set_reachable_node_count(1);
   ASSERT_NO_FATAL_FAILURE(expect_workers_create_directory("/first", 60s));
   // The clients keep that node, and their sessions.
@@ -55,6 +56,14 @@ TEST_F(NodeSearchTest, ClientsFindTheOnlyReachableNode) {
   set_reachable_node_count(kNodeCount);
   get_host(0).cut_power();
   expect_workers_create_directory("/third", 10s);
+}
+
+TEST_F(NodeSearchTest, SessionsOutlastAnOutageAfterWhichOneNodeIsReachable) {
+  start_workers(8);
+  set_reachable_node_count(0);
+  simulator_.run_for(59s);
+  set_reachable_node_count(1);
+  expect_workers_create_directory("/first", 7s);
 }
 
 }  // namespace
