@@ -11,6 +11,9 @@ constexpr size_t kMaximumClientNameLength = 255;
 constexpr size_t kSessionPageSize = 1024;
 // Leader changes postpone an expiry by at most this many contact timeouts in all.
 constexpr int kMaximumExtensionFactor = 2;
+// A commit or a read that takes longer stops the expiry clock. With a keep-alive interval and two
+// ticks, this fits into the 10 s by which the expiry timeout exceeds the promised 60 s.
+constexpr Duration kMaximumStepDelay = 3s;
 // Bounds CollectedReports::awaited_sessions, which the caller logs.
 constexpr size_t kMaximumAwaitedIntervalCount = 64;
 
@@ -321,14 +324,21 @@ void SessionRegistry::advance_settled_round() {
 }
 
 // A keep-alive can wait for a connection, the admission of its step, a disk read, a commit and a
-// read round. A tick waits for the same.
+// read round. A tick waits for the same, except that it tolerates commits and reads that are only
+// slow.
 Task<Status> SessionRegistry::wait_for_served_tick() {
   storage::Leadership& leadership = leader_.get_leadership();
-  const storage::StepWatermark watermark = leadership.get_step_watermark();
+  const Duration tick_interval = leader_.get_options().sessions.tick_interval;
   while (true) {
-    co_await sleep_for(leader_.get_options().sessions.tick_interval);
+    co_await sleep_for(tick_interval);
     CO_RETURN_IF_ERROR(co_await leadership.execute_step([](storage::View&) { return Status(); }));
-    if (!leadership.has_pending_steps(watermark) && !leadership.is_unreachable_for_calls())
+    if (leadership.has_pending_steps(watermark_)) {
+      watermark_age_ += tick_interval;
+    } else {
+      watermark_ = leadership.get_step_watermark();
+      watermark_age_ = {};
+    }
+    if (watermark_age_ <= kMaximumStepDelay && !leadership.is_unreachable_for_calls())
       co_return Status();
     record_coverage("session.expiry_clock_stopped");
   }

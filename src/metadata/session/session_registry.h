@@ -12,6 +12,7 @@
 #include "runtime/semaphore.h"
 #include "runtime/task.h"
 #include "runtime/wait_list.h"
+#include "storage/leadership.h"
 #include "storage/view.h"
 
 namespace reelfs::metadata {
@@ -124,9 +125,12 @@ class SessionRegistry {
   uint64_t expiry_version_ = 0;
   IdleSessionLog idle_log_{leader_};
   // Starts at 0 in each term. Advances by one tick interval at a time, and only while the leader
-  // can serve keep-alives. A pause of the process, of the quorum or of the commits therefore counts
-  // as at most two intervals.
+  // can serve keep-alives. A pause of the process or of the quorum therefore counts as at most one
+  // interval, and a stall of the commits or reads as at most 5 s.
   Duration expiry_clock_{};
+  // The steps that the clock watches, and the ticks for which they have been pending.
+  storage::StepWatermark watermark_;
+  Duration watermark_age_{};
   // The term is in the high bits, so every round exceeds those of earlier leaders, except that the
   // rounds wrap at every 16th forced recovery.
   ReportRound round_;

@@ -185,6 +185,19 @@ TEST_F(StalledCommitExpiryTest, StallDoesNotCountAsSilenceAndADeadClientExpiresA
   EXPECT_FALSE(has_session(session));
 }
 
+TEST_F(SessionExpiryTest, SlowCommitsDoNotProlongTheSessionOfADeadClient) {
+  start_cluster(make_single_lane_options());
+  start_peer();
+  const IdleClient dead = start_idle_client();
+  const SessionId session = dead.session->get_id();
+  for (uint32_t node = 0; node < 3; ++node) get_host(node).set_disk_latency(1500ms);
+  simulator_.run_for(20s);
+  ASSERT_TRUE(is_ok(renew_session(dead)));
+  dead.client.process.get_host().cut_power();
+  simulator_.run_for(85s);
+  EXPECT_FALSE(has_session(session));
+}
+
 TEST_F(SessionExpiryTest, ClientsOutlastALeaderThatAcceptsNoConnectionAndHasNoSuccessor) {
   ClusterOptions options = make_single_lane_options();
   start_cluster(options);
