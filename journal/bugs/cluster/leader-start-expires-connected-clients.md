@@ -12,6 +12,6 @@ The clock starts when the leader begins to serve. A table of several pages is no
 one is a hint, one uses only the rows of earlier terms, and one reads rows that only its own task writes.
 
 **Tests.** `SessionExpiryTest.ClientOutlastsALeaderStartThatExceedsTheExpiryTimeout` failed before the fix, with an expired session. `LeadershipTest.VisitOfUncachedRowsLoadsOnePageAtATime` covers the pages.
-In the tester's script, the shard with 690,000 opens served after 0.9 s and the lock was kept (one run, development build, loaded machine).
+In the tester's script, the shard with 690,000 opens served after 0.9 s, and with 1,005,000 after 1.7 s. The lock was kept (one run each, development build, loaded machine).
 
 **Cost.** None measured. The start is still linear in the opens.
