@@ -355,6 +355,22 @@ class InheritedDirectoryTest(SquashedMountTest):
             (self.remote / "show/shot/cache").chmod(0o770 if index % 2 else 0o2770)
             self.assertEqual(get_caller_errors("root", call, "cache", shot), {"EACCES"})
 
+    def test_call_that_the_cache_can_answer_gives_no_other_error_at_an_expired_name(self):
+        self.make_uniform_tree()
+        shot = self.open_as_owner("show/shot")
+        for index, (call, cached_error) in enumerate([(os.stat, None), (os.mkdir, "EEXIST"), (PRIVATE_CALLS["chmod"], "EPERM")]):
+            self.wait_until_owner_finds_cached("show/shot/cache")
+            (self.remote / "show/shot/cache").chmod(0o770 if index % 2 else 0o2770)
+            self.assertLessEqual(get_caller_errors("root", call, "cache", shot), {"EACCES", cached_error})
+
+    def test_refusal_at_an_expired_name_of_the_first_private_directory_has_the_right_error(self):
+        self.make_private_tree("show")
+        show = self.open_as_owner("show")
+        self.wait_until_owner_finds_cached("show/shot/cache")
+        os.chown(self.remote / "show/shot", NOBODY, GROUP)
+        for call in (os.rmdir, lambda path: os.rename(path, "new"), PRIVATE_CALLS["chmod"], os.stat, os.mkdir):
+            self.assertEqual(get_caller_errors("root", call, "shot", show), {"EACCES"})
+
     def test_each_caller_keeps_its_rights_in_a_public_directory_below_a_private_one(self):
         self.make_private_tree("show")
         shot = self.open_as_owner("show/shot")

@@ -27,7 +27,7 @@ constexpr auto kKernelCacheScript = R"sh(
       read_reply_count; first_count=$reply_count
       for _ in 1 2 3; do test -d "$1"; done
       read_reply_count
-      if ((reply_count == first_count)); then return; fi
+      if ((reply_count == first_count + ${2:-0})); then return; fi
     done
     return 1
   }
@@ -58,8 +58,8 @@ constexpr auto kKernelCacheScript = R"sh(
   { sleep 0.3; kill -CONT $daemon; } &
   test ! -e a/show/stopped/shot
 
-  chmod 755 b/show/private
-  wait_until_cached a/show/private/shot
+  # Each of the three walks sends a getattr of the private directory.
+  wait_until_cached a/show/private/shot 3
   umount a
   wait $daemon
   reelfs mount --config "$config" a
