@@ -51,6 +51,20 @@ The kernel lets root, and any holder of `CAP_DAC_READ_SEARCH` or `CAP_DAC_OVERRI
 A getattr does not say whether it is for a search. The kernel stack only chooses between two safe replies: `EACCES`, or success after the names in the directory have been invalidated.
 They stay uncached until the thread has exited, because it can be preempted for any time between the check and the use of a name.
 
+The cost is large, because every path of `task --headline` is in one tree of mode 2770. Release builds, one node, `--sessions 1 --duration 10`, on a shared machine with a load average of 22 to 42. No run had a violation or an error.
+
+| | p50, ms |
+|---|---|
+| 2c1870f8, with `check_ancestors`; three runs, alternating with the next row | 227; 240; 254 |
+| With the search check | 573; 631; 696 |
+| The same with `names`, one run | 1,278 |
+| The same with `off`, one run | 1,638 |
+
+The shares of the two requests and of the uncached links were not measured separately.
+
+With two privileged readers, `check_walks_under_faults.py` found no wrong result in 330,000 calls, 70,000 of them beside 49 faults. Three calls that overlapped a change which denied them gave `ENOMEM`.
+That is the limit of a refused lookup, which `off` has too. Confirming such a name, because the caller has passed the check of its parent, would avoid most of them; that was not built.
+
 A privileged caller that starts inside a tree sends no request for the cached part, so no design that caches a directory of mode 2770 can see it. It gets what needs no right in the directory, which is the `stat` and `chdir` that the review of the design accepted for root.
 
 ## The ACL of the root
