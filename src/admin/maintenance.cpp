@@ -89,6 +89,7 @@ Task<Status> audit_remaining_members(ClusterConnection& connection, const Cluste
     }
   }
   if (unproven_groups.empty()) co_return Status();
+  CO_RETURN_IF_ERROR(co_await chunk::fence_uploads(connection.get_router(), status.map));
   for (const Handover& member :
        co_await chunk::audit_handovers(connection.get_router(), status.map, std::move(members)))
     unproven_groups.erase(member.group);

@@ -76,6 +76,9 @@ Task<Result<bool>> ChunkService::confirm_copy(ConfirmCopyRequest request) {
   CO_ASSIGN_OR_RETURN(ChunkStore* const store, stores_.find_store(request.disk));
   const Semaphore::Permit permit = co_await acquire_repair_permit(request.disk);
   CO_RETURN_IF_ERROR(check_membership(request));
+  // This disk queued the deletion before it rejoined the group, and starts no other as a member.
+  if (store->is_deletion_pending(request.chunk))
+    co_return make_error(ErrorCode::kUnavailable, "disk {} is deleting the chunk", request.disk);
   co_return co_await store->verify_chunk(request.chunk) == CopyState::kIntact;
 }
 

@@ -41,6 +41,28 @@ class BoundedChunkList {
   std::vector<ChunkReference> chunks_;
 };
 
+// Thread-safe.
+class ChunkMultiset {
+ public:
+  void add_chunks(const std::vector<ChunkReference>& chunks) {
+    const std::lock_guard lock(mutex_);
+    chunks_.insert(chunks.begin(), chunks.end());
+  }
+  // Removes one occurrence of each of `chunks`, which must have been added.
+  void remove_chunks(const std::vector<ChunkReference>& chunks) {
+    const std::lock_guard lock(mutex_);
+    for (const ChunkReference& chunk : chunks) chunks_.erase(chunks_.find(chunk));
+  }
+  bool contains_chunk(const ChunkReference& chunk) {
+    const std::lock_guard lock(mutex_);
+    return chunks_.contains(chunk);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::multiset<ChunkReference> chunks_;
+};
+
 }  // namespace
 
 struct ChunkStore::Components {
@@ -169,6 +191,7 @@ struct ChunkStore::Components {
   std::atomic<uint64_t> write_count = 0;
   std::atomic<size_t> request_count = 0;
   BoundedChunkList damaged_chunks;
+  ChunkMultiset pending_deletions;
   std::atomic<uint64_t> read_count = 0;
   std::atomic<uint64_t> read_error_count = 0;
 };
@@ -282,9 +305,16 @@ Task<Result<UndeletedChunks>> ChunkStore::find_undeleted_chunks(
 
 Task<Result<std::vector<ChunkReference>>> ChunkStore::delete_chunks(
     std::vector<ChunkReference> chunks) {
+  components_->pending_deletions.add_chunks(chunks);
   return run_blocking(components_->maintenance_pool, [this, chunks = std::move(chunks)] {
-    return components_->reclaimer->delete_chunks(chunks);
+    auto deleted_chunks = components_->reclaimer->delete_chunks(chunks);
+    components_->pending_deletions.remove_chunks(chunks);
+    return deleted_chunks;
   });
+}
+
+bool ChunkStore::is_deletion_pending(const ChunkReference& chunk) {
+  return components_->pending_deletions.contains_chunk(chunk);
 }
 
 Task<Result<std::vector<ChunkReference>>> ChunkStore::list_chunks(ChunkRange range, size_t limit) {

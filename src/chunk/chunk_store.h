@@ -57,6 +57,8 @@ class ChunkStore {
   Task<std::vector<bool>> check_chunks_in_index(std::vector<ChunkReference> chunks);
   // Returns those of `chunks` that existed. A crash can undo this until the next reclaim_segments.
   Task<Result<std::vector<ChunkReference>>> delete_chunks(std::vector<ChunkReference> chunks);
+  // True while a call of delete_chunks for `chunk` is in progress, although a read may succeed.
+  [[nodiscard]] bool is_deletion_pending(const ChunkReference& chunk);
   Task<Result<UndeletedChunks>> find_undeleted_chunks(std::vector<ChunkReference> chunks);
 
   Task<Result<std::vector<ChunkReference>>> list_chunks(ChunkRange range, size_t limit);

@@ -15,6 +15,31 @@ namespace {
 // Covers a change of a shard's leader.
 constexpr Duration kAuditCallTimeout = 10s;
 constexpr Duration kAuditPagePause = 20ms;
+constexpr Duration kFencePollInterval = 500ms;
+// Several grace periods, because each new leader of a shard restarts its own.
+constexpr Duration kFenceTimeout = 1min;
+
+std::vector<ShardId> list_shards_with_files(const ClusterMap& map) {
+  std::vector<ShardId> shards;
+  for (const ShardInfo& shard : map.shards) {
+    const bool is_unopened = !shard.accepts_directories && !shard.initial_disks.empty();
+    if (!shard.is_abandoned && !is_unopened) shards.push_back(shard.id);
+  }
+  return shards;
+}
+
+Task<Status> fence_shard_uploads(ShardRouter& router, ShardId shard) {
+  const TimePoint deadline = get_loop().get_time() + kFenceTimeout;
+  for (FenceUploadsRequest request; get_loop().get_time() < deadline;) {
+    CO_ASSIGN_OR_RETURN(const UploadFence fence,
+                        co_await router.call_leader(shard, request, kAuditCallTimeout));
+    if (fence.is_enforced) co_return Status();
+    request.epoch = fence.epoch;
+    co_await sleep_for(kFencePollInterval);
+  }
+  co_return make_error(ErrorCode::kTimeout, "shard {} did not fence earlier uploads within {} s",
+                       shard, kFenceTimeout / 1s);
+}
 
 class HandoverAudit {
  public:
@@ -24,10 +49,8 @@ class HandoverAudit {
 
   Task<std::set<Handover>> audit_shards() {
     std::vector<Task<>> scans;
-    for (const ShardInfo& shard : peers_.get_map().shards) {
-      const bool is_unopened = !shard.accepts_directories && !shard.initial_disks.empty();
-      if (!shard.is_abandoned && !is_unopened) scans.push_back(audit_shard(shard.id));
-    }
+    for (const ShardId shard : list_shards_with_files(peers_.get_map()))
+      scans.push_back(audit_shard(shard));
     co_await wait_for_all_with_limit(std::move(scans), kNodeCallConcurrency);
     co_return handovers_;
   }
@@ -95,6 +118,17 @@ class HandoverAudit {
 };
 
 }  // namespace
+
+Task<Status> fence_uploads(ShardRouter& router, std::shared_ptr<const ClusterMap> map) {
+  if (map->feature_version < kFeatureVersion5 || is_bug_planted("chunk.audit_omits_fence"))
+    co_return Status();
+  record_coverage("chunk.uploads_fenced");
+  std::vector<Task<Status>> fences;
+  for (const ShardId shard : list_shards_with_files(*map))
+    fences.push_back(fence_shard_uploads(router, shard));
+  for (const Status& status : co_await wait_for_all(std::move(fences))) CO_RETURN_IF_ERROR(status);
+  co_return Status();
+}
 
 Task<std::set<Handover>> audit_handovers(ShardRouter& router, std::shared_ptr<const ClusterMap> map,
                                          std::set<Handover> handovers) {

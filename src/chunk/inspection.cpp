@@ -240,13 +240,14 @@ Task<CopiedHandovers> find_copied_handovers(ShardRouter& router,
   CopiedHandovers copied;
   for (Handover& handover : handovers) {
     const ChunkGroupInfo& group = map->chunk_groups[handover.group.value];
+    const bool is_proven = std::ranges::all_of(handover.predecessors, is_compared_or_removed) ||
+                           !may_have_unlisted_chunks(*map, group, is_fully_compared);
+    if (!is_proven) copied.awaiting_audit.insert(handover);
     if (!inspection.is_member_complete(group, handover.member_index) &&
         !is_bug_planted("controller.finish_incomplete_handover")) {
       continue;
     }
-    const bool is_finished = std::ranges::all_of(handover.predecessors, is_compared_or_removed) ||
-                             !may_have_unlisted_chunks(*map, group, is_fully_compared);
-    (is_finished ? copied.finished : copied.unproven).insert(std::move(handover));
+    (is_proven ? copied.finished : copied.unproven).insert(std::move(handover));
   }
   co_return copied;
 }

@@ -34,6 +34,8 @@ struct CopiedHandovers {
   // A predecessor that is unreachable, is faulty or has an unread range may have other chunks. See
   // audit_handovers.
   std::set<Handover> unproven;
+  // `unproven`, and those that would be in it if their successor were complete.
+  std::set<Handover> awaiting_audit;
 };
 
 Task<CopiedHandovers> find_copied_handovers(ShardRouter& router,

@@ -1,4 +1,4 @@
-// The question with which the controller learns from a shard what chunk groups must contain.
+// The questions with which the controller learns from a shard what chunk groups must contain.
 #pragma once
 
 #include <optional>
@@ -26,6 +26,23 @@ struct ListChunkReferencesRequest {
   std::vector<ChunkGroupId> groups;
   // Empty for the first page.
   std::string cursor;
+};
+
+struct UploadFence {
+  // Exceeds the epoch of every write that began before the first FenceUploadsRequest.
+  WriteEpoch epoch;
+  // True if the shard commits no chunk of a lower epoch.
+  bool is_enforced = false;
+};
+
+// Sent as ShardRequest, and repeated until the fence is enforced. Writers have the grace period of
+// a write epoch to commit. From feature version 5.
+struct FenceUploadsRequest {
+  static constexpr MethodId kMethod{294};
+  using Response = UploadFence;
+
+  // That of the previous response. Unset in the first request.
+  std::optional<WriteEpoch> epoch;
 };
 
 }  // namespace reelfs::chunk

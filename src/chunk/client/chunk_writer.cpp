@@ -13,8 +13,6 @@ namespace {
 constexpr Duration kWriteRetryDelay = 20ms;
 // A stripe sends about half as many bytes as copies, so twice as many may be outstanding.
 constexpr size_t kStripeChargeDivisor = 2;
-// An overwritten chunk is collected only after its epoch, so the lead is bounded.
-constexpr int64_t kMaximumEpochLead = 32;
 
 constexpr std::array kFlashFirst = {StorageClass::kFlashReplicated, StorageClass::kBulkReplicated};
 constexpr std::array kBulkFirst = {StorageClass::kBulkReplicated, StorageClass::kFlashReplicated};

@@ -1,6 +1,5 @@
 #include "chunk/maintenance/anti_entropy.h"
 
-#include "chunk/maintenance/group_comparison.h"
 #include "chunk/validation.h"
 #include "runtime/task_scope.h"
 #include "runtime/test_hooks.h"
@@ -35,11 +34,12 @@ Task<> compare_and_notify(GroupComparison& comparison, std::vector<ChunkGroupId>
 
 // Adds the groups in which a missing chunk was found to `incomplete_groups`. Returns those whose
 // comparison has failed or was not finished in time.
-Task<std::set<ChunkGroupId>> compare_with_faulty_peers(
-    const MaintenanceContext& context, const std::set<ChunkGroupId>& verified_groups,
-    std::vector<ChunkGroupId> groups, std::vector<StorageTarget> ignored_targets,
-    std::set<ChunkGroupId>& incomplete_groups) {
-  GroupComparison comparison(context, verified_groups, [&](ChunkList chunks) {
+Task<std::set<ChunkGroupId>> compare_with_faulty_peers(const MaintenanceContext& context,
+                                                       const ComparedPeers& compared_peers,
+                                                       std::vector<ChunkGroupId> groups,
+                                                       std::vector<StorageTarget> ignored_targets,
+                                                       std::set<ChunkGroupId>& incomplete_groups) {
+  GroupComparison comparison(context, compared_peers, [&](ChunkList chunks) {
     incomplete_groups.insert(chunks.front().group);
     return reject_missing_chunks(std::move(chunks));
   });
@@ -94,8 +94,12 @@ void AntiEntropy::update_queue() {
     erase_foreign_groups(queued_groups_);
     erase_foreign_groups(unfinished_groups_);
     erase_foreign_groups(verified_groups_);
+    std::erase_if(compared_peers_,
+                  [&](const auto& entry) { return !own_groups_.contains(entry.first); });
   }
   if (!std::exchange(is_round_scheduled_, false)) return;
+  compared_peers_.clear();
+  active_.has_missed_write = true;
   for (const auto& [group, info] : own_groups_) queued_groups_.insert(group);
 }
 
@@ -156,11 +160,13 @@ Task<> AntiEntropy::repair_next_groups() {
   }
   std::vector<StorageTarget> absent_targets = list_targets_if(
       context_.peers.get_map(), std::bind_front(&Peers::is_target_absent, &context_.peers));
-  GroupComparison comparison(context_, verified_groups_,
+  GroupComparison comparison(context_, compared_peers_,
                              std::bind_front(&AntiEntropy::restore_chunks, this),
                              [this] { return active_.is_preempted; });
-  std::set<ChunkGroupId> failed_groups =
-      co_await comparison.compare_groups(groups, std::move(absent_targets));
+  std::vector<GroupPair> pairs =
+      list_group_pairs(context_.peers.get_map(), context_.own_target, groups);
+  std::set<ChunkGroupId> failed_groups = co_await comparison.compare_groups(groups, absent_targets);
+  if (active_.has_missed_write) pairs.clear();
   failed_groups.merge(active_.unrestored_groups);
   erase_foreign_groups(failed_groups);
   if (std::exchange(active_, {}).is_preempted) {
@@ -173,6 +179,11 @@ Task<> AntiEntropy::repair_next_groups() {
     if (failed_groups.contains(group)) continue;
     restore_failures_.erase(group);
     if (own_groups_.contains(group)) verified_groups_.insert(group);
+  }
+  for (const GroupPair& pair : pairs) {
+    if (own_groups_.contains(pair.own_group) && !failed_groups.contains(pair.own_group) &&
+        std::ranges::count(absent_targets, pair.peer) == 0)
+      compared_peers_[pair.own_group].insert(pair.peer);
   }
   if (failed_groups_.empty() && !failed_groups.empty())
     retry_time_ = get_loop().get_time() + retry_backoff_.take_delay();
@@ -249,11 +260,11 @@ Task<Result<std::vector<ChunkGroupId>>> AntiEntropy::find_incomplete_groups(
     return targets;
   };
   std::vector<StorageTarget> working_targets = list_ignored_targets(/*is_faulty=*/false);
-  GroupComparison comparison(context_, verified_groups_, reject_missing_chunks);
+  GroupComparison comparison(context_, compared_peers_, reject_missing_chunks);
   std::set<ChunkGroupId> differing_groups =
       co_await comparison.compare_groups(compared_groups, list_ignored_targets(/*is_faulty=*/true));
   const std::set<ChunkGroupId> uncompared_groups = co_await compare_with_faulty_peers(
-      context_, verified_groups_, compared_groups, std::move(working_targets), differing_groups);
+      context_, compared_peers_, compared_groups, std::move(working_targets), differing_groups);
   // If the others counted too, a node with a faulty disk could be neither stopped nor drained.
   std::ranges::set_intersection(uncompared_groups, dependent_groups,
                                 std::inserter(groups, groups.end()));

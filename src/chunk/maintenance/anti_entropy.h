@@ -4,6 +4,7 @@
 #include <set>
 
 #include "chunk/maintenance/copy_repairer.h"
+#include "chunk/maintenance/group_comparison.h"
 #include "chunk/maintenance/group_handover.h"
 #include "runtime/backoff.h"
 #include "topology/repair_priority.h"
@@ -19,7 +20,7 @@ class AntiEntropy {
       : context_(context), repairer_(repairer), handover_(context) {}
 
   Task<> run_rounds_forever();
-  // Causes a comparison of all groups that starts after this call.
+  // Causes a comparison of all groups that starts after this call, and includes uncommitted chunks.
   void schedule_round() { is_round_scheduled_ = true; }
   void schedule_groups(std::set<ChunkGroupId> groups) {
     erase_foreign_groups(groups);
@@ -63,6 +64,8 @@ class AntiEntropy {
   // Those that have been compared with every holder since the store was opened. Of their
   // acknowledged chunks, this disk lacks only some that a majority of the others has.
   std::set<ChunkGroupId> verified_groups_;
+  // Unlike verified_groups_, omits the holders that were absent.
+  ComparedPeers compared_peers_;
   // These groups wait for their retry delay, and those with unrecoverable chunks also for all other
   // groups. They are the most urgent ones, and would otherwise stop every repair that can finish.
   std::map<ChunkGroupId, RestoreFailure> restore_failures_;
@@ -77,6 +80,7 @@ class AntiEntropy {
     std::optional<ChunkGroupId> copying_group;
     TimePoint preemption_check_time;
     bool is_preempted = false;
+    bool has_missed_write = false;
     std::set<ChunkGroupId> unrestored_groups;
   } active_;
 };

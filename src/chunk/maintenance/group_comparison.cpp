@@ -171,6 +171,12 @@ Task<Result<ChunkList>> GroupComparison::find_bucket_difference(GroupPair pair, 
   co_return chunks;
 }
 
+bool GroupComparison::requires_uncommitted_chunks(const GroupPair& pair) const {
+  const auto peers = compared_peers_.find(pair.own_group);
+  return peers == compared_peers_.end() || !peers->second.contains(pair.peer) ||
+         !is_group_member(context_.peers.get_map(), pair.peer_group, pair.peer);
+}
+
 Task<Status> GroupComparison::compare_page(GroupPair pair, ChunkList peer_chunks) {
   for (ChunkReference& chunk : peer_chunks) chunk.group = pair.own_group;
   CO_ASSIGN_OR_RETURN(const ChunkList missing_chunks,
@@ -182,8 +188,7 @@ Task<Status> GroupComparison::compare_page(GroupPair pair, ChunkList peer_chunks
     if (verdicts[index] == ChunkVerdict::kUnreferenced) {
       record_coverage("chunk.repair_skipped_garbage");
       garbage.emplace_back(missing_chunks[index]).group = pair.peer_group;
-    } else if (verdicts[index] != ChunkVerdict::kUndecided ||
-               !verified_groups_.contains(pair.own_group)) {
+    } else if (verdicts[index] != ChunkVerdict::kUndecided || requires_uncommitted_chunks(pair)) {
       required_chunks.push_back(missing_chunks[index]);
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 
 #include "chunk/maintenance/context.h"
@@ -15,6 +16,9 @@ struct GroupPair {
   ChunkGroupId peer_group;
 };
 
+// For each group, the peers that this disk has compared itself with since it last missed a write.
+using ComparedPeers = std::map<ChunkGroupId, std::set<StorageTarget>>;
+
 // Pairs each of `groups` with every other holder.
 std::vector<GroupPair> list_group_pairs(const ClusterMap& map, StorageTarget own_target,
                                         const std::vector<ChunkGroupId>& groups);
@@ -28,14 +32,15 @@ class GroupComparison {
   // comparison of that group with that peer.
   using MissingChunkHandler = std::function<Task<Status>(ChunkList)>;
 
-  // Once `should_stop` returns true, the remaining comparisons fail. Outside `verified_groups`,
-  // uncommitted chunks count as missing too: their writer may have counted a copy that is gone.
+  // Once `should_stop` returns true, the remaining comparisons fail. The uncommitted chunks of a
+  // leaving peer, or of one outside `compared_peers`, count as missing too: their writer may have
+  // counted a copy that is gone.
   GroupComparison(
-      const MaintenanceContext& context, const std::set<ChunkGroupId>& verified_groups,
+      const MaintenanceContext& context, const ComparedPeers& compared_peers,
       MissingChunkHandler handle_missing_chunks,
       std::function<bool()> should_stop = [] { return false; })
       : context_(context),
-        verified_groups_(verified_groups),
+        compared_peers_(compared_peers),
         handle_missing_chunks_(std::move(handle_missing_chunks)),
         should_stop_(std::move(should_stop)) {}
 
@@ -59,9 +64,10 @@ class GroupComparison {
   Task<Result<ChunkList>> find_bucket_difference(GroupPair pair, BucketIndex bucket,
                                                  Digest difference);
   Task<Status> compare_page(GroupPair pair, ChunkList peer_chunks);
+  [[nodiscard]] bool requires_uncommitted_chunks(const GroupPair& pair) const;
 
   const MaintenanceContext& context_;
-  const std::set<ChunkGroupId>& verified_groups_;
+  const ComparedPeers& compared_peers_;
   MissingChunkHandler handle_missing_chunks_;
   std::function<bool()> should_stop_;
   // In the pair that is being compared.

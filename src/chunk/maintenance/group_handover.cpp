@@ -83,7 +83,10 @@ Task<Status> GroupHandover::hand_over_chunk(ChunkReference chunk) {
                               /*may_write=*/true))
             .has_value();
   }
-  if (!is_on_all_members) co_return Status();
+  // If the disk has rejoined meanwhile, a former member may have relied on this copy.
+  if (!is_on_all_members ||
+      is_group_member(context_.peers.get_map(), chunk.group, context_.own_target))
+    co_return Status();
   record_coverage("chunk.handed_over");
   CO_RETURN_IF_ERROR(co_await context_.store.delete_chunks({chunk}));
   co_return Status();

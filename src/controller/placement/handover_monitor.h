@@ -29,12 +29,17 @@ class HandoverMonitor {
     TimePoint retry_time;
   };
 
+  // Fences while the successors are still copying.
+  Task<> run_fences_forever();
+
   ShardRouter& router_;
   // The map and the result of the last poll.
   std::shared_ptr<const ClusterMap> map_;
   chunk::CopiedHandovers copied_;
   WaitList poll_finished_;
   std::map<Handover, AuditResult> audit_results_;
+  // Those that began before a successful chunk::fence_uploads.
+  std::set<Handover> fenced_handovers_;
 };
 
 }  // namespace reelfs::controller

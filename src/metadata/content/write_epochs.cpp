@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "chunk/epoch_source.h"
 #include "metadata/content/content_rows.h"
 #include "metadata/leader_context.h"
 #include "metadata/maintenance/rewrite_rows.h"
@@ -80,6 +81,21 @@ Task<Status> ChunkClassifier::advance_epochs(bool is_needed) {
     view.put_row(Key(Table::kWriteEpochs), epochs);
     return {};
   });
+}
+
+Task<Result<chunk::UploadFence>> ChunkClassifier::fence_uploads(
+    chunk::FenceUploadsRequest request) {
+  CO_RETURN_IF_ERROR(co_await advance_epochs(/*is_needed=*/false));
+  co_return co_await leader_.get_leadership().execute_step(
+      [&](storage::View& view) -> Result<chunk::UploadFence> {
+        WriteEpochs epochs = load_write_epochs(view);
+        if (request.epoch)
+          return chunk::UploadFence{*request.epoch, epochs.minimum >= *request.epoch};
+        epochs.current.value += chunk::kMaximumEpochLead + 1;
+        view.put_row(Key(Table::kWriteEpochs), epochs);
+        supersession_time_ = get_loop().get_time();
+        return chunk::UploadFence{epochs.current};
+      });
 }
 
 Task<Result<std::vector<ChunkVerdict>>> ChunkClassifier::classify_chunks(

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "chunk/garbage_query.h"
+#include "chunk/reference_query.h"
 #include "runtime/event_loop.h"
 #include "runtime/task.h"
 #include "storage/view.h"
@@ -15,7 +16,7 @@ namespace reelfs::metadata::file {
 struct WriteEpochs {
   // New chunks are written with this epoch.
   WriteEpoch current{1};
-  // A chunk of a lower epoch can never be committed. Equal to `current` or one below it.
+  // A chunk of a lower epoch can never be committed. Not above `current`.
   WriteEpoch minimum{1};
 };
 
@@ -28,13 +29,14 @@ class ChunkClassifier {
 
   Task<Result<std::vector<chunk::ChunkVerdict>>> classify_chunks(
       chunk::FindUnreferencedChunksRequest request);
+  Task<Result<chunk::UploadFence>> fence_uploads(chunk::FenceUploadsRequest request);
 
  private:
   // Raises the minimum if the grace period has passed, or else starts a new epoch if `is_needed`.
   Task<Status> advance_epochs(bool is_needed);
 
   LeaderContext& leader_;
-  // Not earlier than the time when the epoch below the current one was superseded.
+  // Not earlier than the time when the current epoch began.
   TimePoint supersession_time_ = get_loop().get_time();
 };
 

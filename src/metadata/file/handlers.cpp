@@ -15,6 +15,11 @@ Task<Result<std::vector<chunk::ChunkVerdict>>> find_unreferenced_chunks(
   return leader.get_files().get_classifier().classify_chunks(std::move(request));
 }
 
+Task<Result<chunk::UploadFence>> fence_uploads(ShardLeader& leader,
+                                               chunk::FenceUploadsRequest request) {
+  return leader.get_files().get_classifier().fence_uploads(request);
+}
+
 }  // namespace
 
 void register_handlers(MetadataService& service) {
@@ -26,6 +31,7 @@ void register_handlers(MetadataService& service) {
   service.register_handler(&read_symlink);
   service.register_handler(&find_unreferenced_chunks, PeerRole::kAdministrator);
   service.register_handler(&list_chunk_references, PeerRole::kAdministrator);
+  service.register_handler(&fence_uploads, PeerRole::kAdministrator);
   service.register_handler(&set_lock);
   service.register_handler(&test_lock);
   service.register_handler(&get_extended_attribute);

@@ -294,8 +294,8 @@ TEST_F(HandoverTest, FsckKeepsFindingsThatDifferOnlyInTheirKind) {
 
 class UncommittedChunkTest : public HandoverTest {
  protected:
-  void SetUp() override {
-    ClusterOptions options = make_disk_options(3, 1, 5min);
+  void SetUp() override { start_nodes(make_disk_options(3, 1, 5min)); }
+  void start_nodes(ClusterOptions options) {
     // The upload stays committable throughout the rebuilds.
     options.node.chunks.maintenance.abandoned_write_delay = 10min;
     start_with_files(options, 0);
@@ -325,10 +325,60 @@ class UncommittedChunkTest : public HandoverTest {
 };
 
 TEST_F(UncommittedChunkTest, SurvivesTheReplacementOfEveryDisk) {
+  // As during an upgrade, no fence refuses the commit, so the rebuilds must copy the chunk.
+  simulator_.get_hooks().plant_bug("chunk.audit_omits_fence");
   const WriteRequest commit = upload_chunk();
   for (const uint32_t node : {0, 1, 2}) ASSERT_NO_FATAL_FAILURE(replace_and_rebuild_disk(node));
   ASSERT_TRUE(is_ok(run_client(session_->call(commit))));
   expect_intact_files();
+}
+
+TEST_F(UncommittedChunkTest, CommitFailsAfterItsLastHolderWasSafeToStop) {
+  get_host(2).cut_power();
+  const WriteRequest commit = upload_chunk();
+  get_disk(0).set_offline(true);
+  replace_disk(1);
+  cluster_->start_node(NodeId(2));
+  ASSERT_TRUE(wait_for_status([&](const admin::ClusterStatus& /*status*/) {
+    return simulator_
+        .run_task(admin::audit_safe_to_stop(cluster_->get_admin_connection(), get_first_disk(0)))
+        .has_value();
+  }));
+  EXPECT_TRUE(has_error(run_client(session_->call(commit)), ErrorCode::kOutOfRange));
+}
+
+class UncommittedChunkRebuildTest : public UncommittedChunkTest {
+ protected:
+  void SetUp() override { start_nodes(make_disk_options(3, 2, 10s)); }
+
+  // Returns the data disks that have a segment with the upload.
+  std::vector<SimulatedDisk*> list_holders() {
+    std::vector<SimulatedDisk*> holders;
+    for (uint32_t index = 0; index < 6; ++index) {
+      SimulatedDisk& disk = cluster_->get_data_disk(NodeId(index / 2), index % 2);
+      const auto has_upload = [&](const std::string& path) {
+        return path.ends_with(".segment") &&
+               disk.open_file(path, OpenMode::kExisting).value()->get_size().value() >=
+                   kChunkedFileSize;
+      };
+      if (std::ranges::any_of(disk.list_file_paths(), has_upload)) holders.push_back(&disk);
+    }
+    return holders;
+  }
+};
+
+TEST_F(UncommittedChunkRebuildTest, CommitFailsAfterAHandoverHasForgottenItsHolders) {
+  get_host(2).kill_process();
+  const WriteRequest commit = upload_chunk();
+  const std::vector<SimulatedDisk*> holders = list_holders();
+  ASSERT_EQ(holders.size(), 2);
+  for (SimulatedDisk* disk : holders) disk->set_offline(true);
+  cluster_->start_node(NodeId(2));
+  simulator_.run_for(45s);
+  ASSERT_TRUE(std::ranges::all_of(collect_status().map->chunk_groups,
+                                  [](const auto& group) { return group.leaving_members.empty(); }));
+  EXPECT_TRUE(has_error(run_client(session_->call(commit)), ErrorCode::kOutOfRange));
+  EXPECT_EQ(get_coverage("chunk.uploads_fenced"), 1);
 }
 
 class CorruptBlockTest : public HandoverTest {

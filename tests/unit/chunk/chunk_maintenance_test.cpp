@@ -103,6 +103,67 @@ TEST_F(ChunkMaintenanceTest, StatusNamesUnreachableMembersAndIgnoresUncommittedC
   }
 }
 
+TEST_F(ChunkMaintenanceTest, MemberThatMissedAWriteGetsItsCopyBeforeTheCommit) {
+  start_cluster(3);
+  simulator_.run_for(5s);
+  get_disk(2).set_offline(true);
+  const ChunkReference chunk = *run_on_node(0, write_content(0, 100));
+  get_disk(2).set_offline(false);
+  simulator_.run_for(10s);
+  EXPECT_EQ(count_copies({chunk}, CopyState::kIntact), 3);
+}
+
+TEST_F(ChunkMaintenanceTest, SuccessorCopiesTheUncommittedChunkOfAPredecessorThatWasAbsent) {
+  start_cluster(4);
+  const ChunkReference chunk = *run_on_node(0, write_content(0, 100));
+  ChunkGroupInfo& group = map_.chunk_groups[chunk.group.value];
+  const std::vector<NodeId> holders = group.members;
+  for (const NodeId node : {holders[1], holders[2]})
+    ASSERT_TRUE(is_ok(run_on_node(node.value, nodes_[node.value]->store->delete_chunks({chunk}))));
+  group.members[0] = NodeId((chunk.group.value + 3) % 4);
+  group.leaving_members = {holders[0]};
+  map_.nodes[holders[0].value].state = NodeState::kDead;
+  publish_map();
+  simulator_.run_for(5s);
+  ASSERT_EQ(count_stored_chunks(), 1);
+  map_.nodes[holders[0].value].state = NodeState::kActive;
+  publish_map();
+  EXPECT_EQ(get_degraded_groups().size(), 1);
+  simulator_.run_for(5s);
+  const uint32_t successor = group.members[0].value;
+  EXPECT_EQ(nodes_[successor]->store->get_usage().chunk_count, 1);
+}
+
+TEST_F(ChunkMaintenanceTest, CopyWithAQueuedDeletionIsNotConfirmed) {
+  start_cluster(3);
+  const ChunkReference chunk = commit_chunks(0, 1).front();
+  ChunkStore& store = *nodes_[0]->store;
+  get_disk(0).set_latency(10ms);
+  // The deletions share one thread, and reads have others.
+  std::vector<Future<Result<std::vector<ChunkReference>>>> deletions;
+  const auto delete_chunks =
+      [](ChunkStore& store,
+         std::vector<ChunkReference> chunks) -> Task<Result<std::vector<ChunkReference>>> {
+    co_return co_await store.delete_chunks(std::move(chunks));
+  };
+  while (deletions.size() < 100) {
+    deletions.push_back(start_on_loop(
+        get_process(0).get_main_loop(),
+        delete_chunks(
+            store, deletions.size() == 99 ? std::vector{chunk} : std::vector<ChunkReference>())));
+  }
+  const Peers peers(nodes_[1]->endpoint, nodes_[1]->map_holder, NodeId(1), LaneIndex());
+  const auto confirm_copy = [&]() -> Task<Result<bool>> {
+    const PeerPath path = peers.get_repair_path({NodeId(0)});
+    co_return co_await path.call(
+        ConfirmCopyRequest{chunk, map_.chunk_groups[chunk.group.value].members}, 1s);
+  };
+  EXPECT_TRUE(has_error(run_on_node(1, confirm_copy()), ErrorCode::kUnavailable));
+  EXPECT_FALSE(deletions.back().is_ready());
+  ASSERT_TRUE(is_ok(simulator_.run_task(deletions.back().get_value())));
+  EXPECT_FALSE(store.is_deletion_pending(chunk));
+}
+
 TEST_F(ChunkMaintenanceTest, IdleClusterNeitherQueriesShardsNorSyncs) {
   start_cluster(3);
   commit_chunks(0, 30);
