@@ -73,6 +73,15 @@ struct PartitionCounters {
   void merge_counters(const PartitionCounters& other);
 };
 
+// The entries that a split has given to one shard, as they were then. The source keeps them until
+// the directory is removed, because a forced recovery of that shard can discard the split. From
+// feature version 5.
+struct MovedEntriesRow {
+  NameHash start;
+  NameHash end;
+  std::vector<HashedBucket> buckets;
+};
+
 struct LayoutEntry {
   NameHash start;
   ShardId shard;

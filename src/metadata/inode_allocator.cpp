@@ -21,10 +21,6 @@ constexpr uint64_t kMaximumLagDivisor =
 // The samples of the counter trail it by some ranges, even if every replica is current.
 constexpr uint64_t kMinimumLagLimit = 4 * ReserveInodesRequest::kCount;
 
-uint64_t load_inode_counter(storage::View& view) {
-  return view.get_row<uint64_t>(Key(Table::kInodeCounter)).value_or(kFirstInodeCounter);
-}
-
 // No counter exceeds the result while a replica has only `counter`. Never decreases with `counter`.
 uint64_t compute_counter_limit(uint64_t counter) {
   const uint64_t remaining_count =
@@ -33,6 +29,10 @@ uint64_t compute_counter_limit(uint64_t counter) {
 }
 
 }  // namespace
+
+uint64_t load_inode_counter(storage::View& view) {
+  return view.get_row<uint64_t>(Key(Table::kInodeCounter)).value_or(kFirstInodeCounter);
+}
 
 void skip_discarded_inode_numbers(storage::View& view, uint64_t missed_epoch_count) {
   uint64_t counter = load_inode_counter(view);

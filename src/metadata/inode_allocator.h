@@ -21,6 +21,8 @@ using InodeRanges = absl::flat_hash_map<ShardId, InodeRange>;
 // The most identifiers of one kind that the discarded entries of one shard may have issued.
 inline constexpr uint64_t kMaximumDiscardedIdentifierCount = uint64_t{1} << 32;
 
+// Returns the first counter that is not reserved.
+[[nodiscard]] uint64_t load_inode_counter(storage::View& view);
 // Advances the counter past the numbers that the entries lost in a forced recovery may have issued.
 // Those entries include the skips of `missed_epoch_count` earlier recoveries.
 void skip_discarded_inode_numbers(storage::View& view, uint64_t missed_epoch_count);

@@ -30,6 +30,9 @@ enum class Table : uint8_t {
   kInodeLimit = 17,          // none: uint64_t
   kLink = 18,                // inode, link id without its flag: the link's directory
   kLinkBackfill = 19,        // none: BackfillCursor
+  kLinkChangeLimit = 20,     // none: LinkChangeLimit
+  kLinkChangeCount = 21,     // slot: uint64_t
+  kMovedEntries = 22,        // directory, first name hash: MovedEntriesRow
   kIncompleteBlock = 24,     // inode, block index: rpc::Empty
   kMixedFile = 25,           // inode: rpc::Empty
   // Tables 32 to 63 belong to file content, locks and extended attributes; 64 to 95 to sessions.

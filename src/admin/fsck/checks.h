@@ -20,6 +20,9 @@ Task<Status> check_sessions(Context& context);
 Task<Status> check_replicas(Context& context);
 // Every member of its group has an intact copy of each chunk of a live file or a snapshot.
 Task<Status> check_chunks(Context& context);
+// Returns true if no inode has more entries than links, and false if one has, or was renamed during
+// every scan. Requires ClusterMap::awaits_link_repair and feature version 5.
+Task<Result<bool>> exclude_surplus_names(Context& context);
 // Reports ClusterMap::awaits_link_repair, or clears it in a repair. Follows check_tree.
 Task<Status> check_link_repair(Context& context);
 // Turns each kMixedContent into a repair, after which it is not reported again.

@@ -7,8 +7,13 @@ namespace reelfs::admin::fsck {
 Task<Status> check_link_repair(Context& context) {
   const std::optional<uint64_t> nonce = context.get_unrepaired_recovery_nonce();
   if (!nonce) co_return Status();
-  if (context.get_options().repairs_damage && !context.has_finding(DamageKind::kUnchecked) &&
-      !context.may_have_surplus_names()) {
+  bool is_repaired = context.get_options().repairs_damage &&
+                     !context.has_finding(DamageKind::kUnchecked) &&
+                     !context.may_have_surplus_names();
+  if (is_repaired && context.get_connection().get_map().feature_version >= kFeatureVersion5) {
+    CO_ASSIGN_OR_RETURN(is_repaired, co_await exclude_surplus_names(context));
+  }
+  if (is_repaired) {
     CO_RETURN_IF_ERROR(co_await change_cluster_map(context.get_connection(),
                                                    controller::FinishRecoveryRequest{*nonce}));
     context.record_repair("resumed the reclamation of removed files");
@@ -16,7 +21,7 @@ Task<Status> check_link_repair(Context& context) {
   }
   context.add_finding(DamageKind::kUnfinishedRecovery,
                       "removed files keep their space until 'reelfs fsck --repair' has found no "
-                      "file with more names than links");
+                      "file with more names than links, and none that is being renamed constantly");
   co_return Status();
 }
 

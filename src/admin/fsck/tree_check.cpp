@@ -10,9 +10,9 @@
 #include <map>
 #include <set>
 
+#include "admin/fsck/activity.h"
 #include "admin/fsck/checks.h"
-#include "admin/fsck/tree_scan.h"
-#include "metadata/transaction/rows.h"
+#include "admin/fsck/moved_entries.h"
 #include "runtime/test_hooks.h"
 #include "server/requests.h"
 
@@ -24,70 +24,6 @@ namespace {
 constexpr int kMaximumRoundCount = 8;
 
 using RowHashes = std::map<RowAddress, std::optional<uint64_t>>;
-
-struct Activity {
-  // The inodes that some intent names.
-  std::set<InodeId> busy_inodes;
-  // Of the directories that have ever split.
-  std::map<InodeId, size_t> partition_counts;
-  std::set<InodeId> splitting_directories;
-};
-
-template <typename Step>
-void record_step(const Step& step, Activity& activity) {
-  if constexpr (requires { step.inode; }) activity.busy_inodes.insert(step.inode);
-  if constexpr (requires { step.directory; }) activity.busy_inodes.insert(step.directory);
-  if constexpr (requires { step.target; }) {
-    if (step.target) activity.busy_inodes.insert(step.target->inode);
-  }
-  if constexpr (requires { step.expected.target; }) {
-    if (step.expected.target) activity.busy_inodes.insert(step.expected.target->inode);
-  }
-  using metadata::AdoptPartition;
-  using metadata::ExtendLayout;
-  using metadata::ShrinkPartition;
-  if constexpr (std::is_same_v<Step, AdoptPartition> || std::is_same_v<Step, ExtendLayout> ||
-                std::is_same_v<Step, ShrinkPartition>) {
-    activity.splitting_directories.insert(step.directory);
-  }
-}
-
-Task<Status> read_intents(Context& context, Activity& activity) {
-  const auto record = [&](const auto& step) { record_step(step, activity); };
-  const auto record_intent = [&](std::string_view /*key*/, const metadata::IntentRow& intent) {
-    for (const metadata::Check& check : intent.steps.checks) std::visit(record, check);
-    for (const metadata::Effect& effect : intent.steps.effects) std::visit(record, effect);
-  };
-  CO_RETURN_IF_ERROR(co_await context.get_connection().refresh_map());
-  co_return co_await context.visit_shards(context.get_connection().get_map().shards.size(),
-                                          [&](ShardId shard) {
-                                            return context.scan_table<metadata::IntentRow>(
-                                                shard, metadata::Table::kIntent, 2, record_intent);
-                                          });
-}
-
-Task<Status> read_layouts(Context& context, Activity& activity) {
-  const auto record_layout = [&](std::string_view key, const metadata::LayoutRow& layout) {
-    activity.partition_counts[InodeId(metadata::Key::parse_integer(key, 0))] = layout.size();
-  };
-  co_return co_await context.visit_shards(context.get_connection().get_map().shards.size(),
-                                          [&](ShardId shard) {
-                                            return context.scan_table<metadata::LayoutRow>(
-                                                shard, metadata::Table::kLayout, 1, record_layout);
-                                          });
-}
-
-std::set<InodeId> list_split_directories(const Activity& before, const Activity& after) {
-  std::set<InodeId> directories = before.splitting_directories;
-  directories.insert(after.splitting_directories.begin(), after.splitting_directories.end());
-  for (const auto& [directory, partition_count] : after.partition_counts) {
-    const auto previous = before.partition_counts.find(directory);
-    if (previous == before.partition_counts.end() || previous->second != partition_count) {
-      directories.insert(directory);
-    }
-  }
-  return directories;
-}
 
 Task<Status> hash_shard_rows(Context& context, ShardId shard, RowHashes& hashes) {
   auto next = hashes.lower_bound({shard, metadata::Table(), InodeId()});
@@ -122,15 +58,8 @@ Task<Result<RowHashes>> hash_witnesses(Context& context, const std::vector<Suspe
 Task<Result<std::set<InodeId>>> confirm_suspects(Context& context, const RowHashes& hashes_before,
                                                  TreeScan& first_scan, EntriesByInode& entries) {
   std::vector<Suspect>& suspects = first_scan.suspects;
-  // A split has logged all of its intents before it changes the layout, hence the order of the
-  // reads.
-  Activity before;
-  Activity after;
-  CO_RETURN_IF_ERROR(co_await read_layouts(context, before));
-  CO_RETURN_IF_ERROR(co_await read_intents(context, before));
-  CO_ASSIGN_OR_RETURN(const TreeScan scan, co_await scan_tree(context, entries));
-  CO_RETURN_IF_ERROR(co_await read_intents(context, after));
-  CO_RETURN_IF_ERROR(co_await read_layouts(context, after));
+  CO_ASSIGN_OR_RETURN(ObservedScan observed, co_await scan_tree_with_activity(context, entries));
+  const TreeScan& scan = observed.scan;
   for (const InodeId inode : scan.inodes_with_surplus_names) {
     if (first_scan.inodes_with_surplus_names.contains(inode)) context.record_surplus_name();
   }
@@ -143,11 +72,10 @@ Task<Result<std::set<InodeId>>> confirm_suspects(Context& context, const RowHash
   std::erase_if(suspects, [&](const Suspect& suspect) {
     return std::ranges::any_of(suspect.witnesses, [&](const RowAddress& witness) {
       return hashes_before.at(witness) != hashes_after.at(witness) ||
-             before.busy_inodes.contains(witness.inode) ||
-             after.busy_inodes.contains(witness.inode);
+             observed.busy_inodes.contains(witness.inode);
     });
   });
-  co_return list_split_directories(before, after);
+  co_return std::move(observed.split_directories);
 }
 
 // True if the first witness of `suspect` is an inode for RepairLinksRequest.
@@ -194,8 +122,11 @@ Task<Status> check_tree(Context& context) {
   report.directory_count = scan.directory_count;
   report.entry_count = scan.entry_count;
 
+  std::set<InodeId> directories_with_wrong_ranges;
   for (const Suspect& suspect : scan.suspects) {
     if (concerns_links(suspect)) entries.try_emplace(suspect.witnesses.front().inode);
+    if (suspect.finding.kind == DamageKind::kWrongPartitionRanges)
+      directories_with_wrong_ranges.insert(suspect.witnesses.front().inode);
   }
   RowHashes hashes;
   // The directories that have split in every round.
@@ -219,6 +150,10 @@ Task<Status> check_tree(Context& context) {
   if (is_conclusive) plan_repairs(scan.suspects, hashes, entries, context.get_repair_plan());
   for (Suspect& suspect : scan.suspects)
     context.add_finding(suspect.finding.kind, std::move(suspect.finding.description));
+  if (!context.get_repair_plan().is_empty()) {
+    CO_RETURN_IF_ERROR(co_await plan_name_restoration(context, directories_with_wrong_ranges,
+                                                      scan.inodes_with_missing_names));
+  }
   if (scan.is_truncated) {
     co_return make_error(ErrorCode::kOutOfRange,
                          "too many rows are inconsistent or changed during the check");

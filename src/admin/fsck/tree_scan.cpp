@@ -455,8 +455,9 @@ class TreeScanner {
       add_suspect(entry_count == 0 ? DamageKind::kOrphanInode : DamageKind::kWrongLinkCount,
                   {locate_inode(id)}, "inode {} has link count {} and {} entries", id, link_count,
                   entry_count);
-      if (entry_count > link_count && !result_.is_truncated)
-        result_.inodes_with_surplus_names.insert(id);
+      if (result_.is_truncated) return;
+      if (entry_count > link_count) result_.inodes_with_surplus_names.insert(id);
+      if (entry_count < link_count) result_.inodes_with_missing_names.insert(id);
     });
   }
 

@@ -28,6 +28,8 @@ struct TreeScan {
   std::vector<Suspect> suspects;
   // Those of the suspects that have more entries than links.
   std::set<InodeId> inodes_with_surplus_names;
+  // Those that have fewer.
+  std::set<InodeId> inodes_with_missing_names;
   // True if suspects were dropped to bound the memory.
   bool is_truncated = false;
   uint64_t inode_count = 0;

@@ -22,6 +22,9 @@ constexpr Duration kSplitFailureDelay = 500ms;
 constexpr Duration kSplitDamageDelay = 10s;
 // An overloaded shard is slow to reach the others, and only the split can relieve it.
 constexpr Duration kSplitPrepareTimeout = 4 * kPrepareTimeout;
+// Larger copies of the moved entries get a step of their own, because the commit can also copy them
+// to the history of a snapshot, and its size is limited.
+constexpr size_t kMaximumMovedBytesPerCommit = size_t{2} << 20;
 
 // The partitions of a directory reach a threshold together, and their splits then conflict at the
 // home shard. So one split creates all the partitions that its cause can use. Size uses half of the
@@ -42,14 +45,18 @@ CheckPartitionUnchanged make_unchanged_check(InodeId directory, const PartitionR
   return {directory, counters.change_counter, row.permissions, row.end};
 }
 
-// Adds the effects that move the range from points[i] to points[i + 1] to shards[i].
-void add_split_effects(Plan& plan, ShardId own_shard, InodeId directory, PartitionRow partition,
-                       std::vector<HashedBucket> buckets, const std::vector<NameHash>& points,
-                       const std::vector<ShardId>& shards) {
+// Adds the effects that move the range from points[i] to points[i + 1] to shards[i]. Returns the
+// rows of Table::kMovedEntries.
+std::vector<storage::Row> add_split_effects(Plan& plan, ShardId own_shard, InodeId directory,
+                                            PartitionRow partition,
+                                            std::vector<HashedBucket> buckets,
+                                            const std::vector<NameHash>& points,
+                                            const std::vector<ShardId>& shards) {
   if (!is_bug_planted("metadata.split_forgets_records"))
     partition.previous_owners.push_back(own_shard);
   ShrinkPartition shrink{directory, points.front()};
   ExtendLayout layout_change{directory};
+  std::vector<storage::Row> moved_rows;
   auto bucket = std::ranges::lower_bound(buckets, points.front(), {}, &HashedBucket::first);
   for (size_t index = 0; index < points.size(); ++index) {
     AdoptPartition adoption{directory, partition};
@@ -59,11 +66,18 @@ void add_split_effects(Plan& plan, ShardId own_shard, InodeId directory, Partiti
       shrink.erased_entry_count += bucket->second.size();
       adoption.buckets.push_back(std::move(*bucket));
     }
+    if (!adoption.buckets.empty()) {
+      moved_rows.push_back(
+          {std::string(Key(Table::kMovedEntries, directory.value, points[index].value)),
+           Bytes(encode_value(
+               MovedEntriesRow{points[index], adoption.partition.end, adoption.buckets}))});
+    }
     plan.add_effect(shards[index], std::move(adoption));
     layout_change.new_entries.push_back({points[index], shards[index]});
   }
   plan.add_effect(own_shard, shrink);
   plan.add_effect(get_home_shard(directory), std::move(layout_change));
+  return moved_rows;
 }
 
 }  // namespace
@@ -193,9 +207,20 @@ Task<Status> PartitionManager::split_partition(InodeId directory,
   Plan plan(own_shard, kSplitPrepareTimeout);
   plan.add_check(home_shard, CheckInode{directory, make_inode_state(inode.row)});
   plan.add_check(own_shard, make_unchanged_check(directory, state.row, state.counters));
-  add_split_effects(plan, own_shard, directory, state.row, std::move(state.buckets), points,
-                    shards);
-  CO_RETURN_IF_ERROR(co_await coordinator_.commit_plan(plan, locks));
+  std::vector<storage::Row> moved_rows = add_split_effects(
+      plan, own_shard, directory, state.row, std::move(state.buckets), points, shards);
+  if (leader_.get_router().get_map().feature_version < kFeatureVersion5) moved_rows.clear();
+  const auto store_moved_rows = [&](storage::View& view) {
+    for (const storage::Row& row : moved_rows) view.put_value(row.key, row.value);
+    return Status();
+  };
+  size_t moved_bytes = 0;
+  for (const storage::Row& row : moved_rows) moved_bytes += row.value.size();
+  if (moved_bytes > kMaximumMovedBytesPerCommit) {
+    CO_RETURN_IF_ERROR(co_await leader_.get_leadership().evaluate_step(store_moved_rows));
+    moved_rows.clear();
+  }
+  CO_RETURN_IF_ERROR(co_await coordinator_.commit_plan(plan, locks, store_moved_rows));
   record_coverage(used_count == 1 ? "metadata.directory_split" : "metadata.partition_split");
   co_return {};
 }

@@ -52,6 +52,9 @@ struct RepairPartitionRequest {
   using Response = bool;
 
   InodeId directory;
+  // From MovedEntriesRow. Those in a range that the partition gains are stored, unless their hash
+  // has a misplaced entry. From feature version 5.
+  std::vector<HashedBucket> moved_buckets;
 };
 
 // To the home shard of `inode`. Counts its blocks again, and erases those that a truncation or a

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 
 #include "metadata/repair/handlers.h"
 #include "metadata/transaction/coordinator.h"
@@ -8,8 +9,10 @@ namespace {
 
 constexpr size_t kCountedBucketsPerStep = 1024;
 
-// Includes misplaced entries, as the stored counts do. Requires the partition's exclusive lock.
-Task<Result<PartitionCounters>> count_entries(ShardLeader& leader, InodeId directory) {
+// Includes misplaced entries, as the stored counts do, and `new_buckets`, from which it erases the
+// hashes that are in use. Requires the partition's exclusive lock.
+Task<Result<PartitionCounters>> count_entries(ShardLeader& leader, InodeId directory,
+                                              std::map<NameHash, BucketRow>& new_buckets) {
   PartitionCounters counts;
   NameHash start;
   const auto scan_page = [&](storage::View& view) -> Result<std::vector<storage::Row>> {
@@ -18,13 +21,18 @@ Task<Result<PartitionCounters>> count_entries(ShardLeader& leader, InodeId direc
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto rows, co_await leader.get_leadership().execute_step(scan_page));
     for (const storage::Row& row : rows) {
+      new_buckets.erase(parse_bucket_hash(row.key));
       for (const BucketEntry& entry : storage::decode_row<BucketRow>(row.value)) {
         counts.add_entry(entry.target);
       }
     }
-    if (rows.size() < kCountedBucketsPerStep) co_return counts;
+    if (rows.size() < kCountedBucketsPerStep) break;
     start = parse_bucket_hash(rows.back().key).get_next();
   }
+  for (const auto& [hash, bucket] : new_buckets) {
+    for (const BucketEntry& entry : bucket) counts.add_entry(entry.target);
+  }
+  co_return counts;
 }
 
 // Returns the partition that the layout assigns to the leader's shard. A CheckInode of `inode`
@@ -66,21 +74,27 @@ Task<Result<bool>> repair_partition(ShardLeader& leader, RepairPartitionRequest 
   CO_RETURN_IF_ERROR(co_await locks.acquire_locks(
       {{{LockScope::kPartition, directory}, LockMode::kExclusive}, make_inode_claim(directory)},
       WaitPolicy::kWaitForAny, kLockTimeout));
-  CO_ASSIGN_OR_RETURN(
-      const bool has_partition,
-      co_await leader.get_leadership().execute_step([&](storage::View& view) {
-        return Result<bool>(view.get_value(make_partition_key(directory)).has_value());
-      }));
-  if (!has_partition && !expected) co_return false;
+  CO_ASSIGN_OR_RETURN(const std::optional<PartitionRow> partition,
+                      co_await leader.get_leadership().execute_step([&](storage::View& view) {
+                        return Result<std::optional<PartitionRow>>(
+                            view.get_row<PartitionRow>(make_partition_key(directory)));
+                      }));
+  if (!partition && !expected) co_return false;
 
   Plan plan(own_shard);
   if (inode) plan.add_check(home_shard, CheckInode{directory, make_inode_state(inode->row)});
+  std::map<NameHash, BucketRow> restored_buckets;
   if (expected) {
-    if (!has_partition) {
+    for (auto& [hash, bucket] : request.moved_buckets) {
+      if (expected->contains_hash(hash) && !(partition && partition->contains_hash(hash)))
+        restored_buckets.emplace(hash, std::move(bucket));
+    }
+    if (!partition) {
       plan.add_effect(own_shard, AdoptPartition{directory, *expected});
       plan.add_effect(home_shard, SetIdleCounters{directory, own_shard});
     }
-    CO_ASSIGN_OR_RETURN(const PartitionCounters counts, co_await count_entries(leader, directory));
+    CO_ASSIGN_OR_RETURN(const PartitionCounters counts,
+                        co_await count_entries(leader, directory, restored_buckets));
     plan.add_effect(own_shard,
                     SetEntryCounts{directory, counts.entry_count, counts.subdirectory_count});
     plan.add_effect(own_shard, SetPartitionPermissions{directory, inode->row.permissions});
@@ -96,6 +110,8 @@ Task<Result<bool>> repair_partition(ShardLeader& leader, RepairPartitionRequest 
       row->end = expected->end;
       view.put_row(make_partition_key(directory), *row);
     }
+    for (const auto& [hash, bucket] : restored_buckets)
+      view.insert_row(make_bucket_key(directory, hash), bucket);
     return Status();
   };
   CO_RETURN_IF_ERROR(co_await leader.get_coordinator().commit_plan(plan, locks, correct_range));

@@ -7,6 +7,7 @@
 #include "metadata/damage.h"
 #include "metadata/links/link_rows.h"
 #include "metadata/orphan_row.h"
+#include "metadata/repair/link_changes.h"
 #include "metadata/request_records.h"
 #include "runtime/test_hooks.h"
 
@@ -69,6 +70,7 @@ class EffectWriter {
   void operator()(const AddToLinkCount& effect) {
     // A dangling entry can be removed.
     if (effect.increment < 0 && !view_.get_value(make_inode_key(effect.inode))) return;
+    repair::count_link_change(view_, leader_.get_router().get_map(), effect.inode);
     update_inode(effect.inode, [&](InodeRow& row) {
       if (row.link_count == 0 && effect.increment <= 0) {
         report_damage(fmt::format("inode {} had an entry, but link_count 0", effect.inode));
@@ -93,10 +95,18 @@ class EffectWriter {
   }
 
   void operator()(const SetParent& effect) {
+    repair::count_link_change(view_, leader_.get_router().get_map(), effect.directory);
     update_inode(effect.directory, [&](InodeRow& row) { row.parent = effect.parent; });
   }
 
   void operator()(const RemovePartition& effect) {
+    const auto partition = view_.get_row<PartitionRow>(make_partition_key(effect.directory));
+    // Only a split lowers the end.
+    if (partition && partition->end != kNameHashEnd) {
+      const Key prefix(Table::kMovedEntries, effect.directory.value);
+      for (const storage::Row& row : view_.scan_rows(prefix, prefix.get_prefix_end(), kNoRowLimit))
+        view_.erase_row(row.key);
+    }
     view_.erase_row(make_partition_key(effect.directory));
     view_.erase_row(make_counters_key(effect.directory));
     if (leader_.get_shard_id() != get_home_shard(effect.directory)) {
@@ -202,6 +212,7 @@ class EffectWriter {
       erase_link_directories(view_, effect.inode, missing_row);
       return;
     }
+    repair::count_link_change(view_, leader_.get_router().get_map(), effect.inode);
     update_inode(effect.inode, [&](InodeRow& row) {
       row.link_count = effect.link_count;
       take_from_trash(row);

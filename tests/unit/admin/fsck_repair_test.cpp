@@ -1,6 +1,7 @@
 // Each kind of damage that a truncated or stale scan of release 0.2.0 can have left.
 #include <gmock/gmock.h>
 
+#include "admin/fsck/moved_entries.h"
 #include "admin/map_change.h"
 #include "admin/snapshot_diff.h"
 #include "admin/snapshots.h"
@@ -49,6 +50,15 @@ class FsckRepairTest : public FsckTest {
   ShardId find_name_owner(const std::string& name) {
     return find_owner(call_shard(get_home_shard(shot_), GetDirectoryLayoutRequest{shot_}),
                       hash_name(shot_, name).hash);
+  }
+
+  // Returns the entries of /shot that existed when a split moved their range.
+  std::vector<std::string> list_names_of_split() {
+    fsck::Context context(cluster_->get_admin_connection(), {});
+    const auto buckets = simulator_.run_task(fsck::read_moved_buckets(context, shot_)).value();
+    std::vector<std::string> names;
+    for (const auto& [hash, bucket] : buckets) names.push_back(bucket.front().name);
+    return names;
   }
 
   // The split has erased the entry without moving it.
@@ -109,6 +119,93 @@ TEST_F(FsckRepairTest, MissingPartitionGivesAnErrorUntilItIsCreatedAgain) {
   ASSERT_TRUE(is_reported_as_damage(
       session_->remove_entry({}, {kRootInode, "shot"}, RemoveKind::kDirectory)));
   expect_complete_repair();
+}
+
+TEST_F(FsckRepairTest, RestoresTheNamesOfADiscardedSplitExceptThoseOfMovedAndRemovedFiles) {
+  const std::vector<std::string> names = list_names_of_split();
+  ASSERT_GE(names.size(), 1);
+  const ShardId shard = find_name_owner(names[0]);
+  for (const std::string& name : moved_names_) {
+    if (name == names[0] || find_name_owner(name) != shard) continue;
+    ASSERT_TRUE(is_ok(run_client(session_->rename_entry({}, {shot_, name}, {outer_, name}))));
+    expect_file_at("/shot/" + name, "/outer/" + name);
+  }
+  const std::set<std::string> expected_names = list_names("/shot");
+  erase_entry(names[0]);
+  apply_effect(shard, metadata::RemovePartition{shot_});
+  expect_complete_repair();
+  EXPECT_EQ(list_names("/shot"), expected_names);
+  EXPECT_EQ(find_inode("/lost+found"), InodeId());
+}
+
+// The home shard and the receiver have lost the split of a third shard.
+TEST_F(FsckRepairTest, RestoresTheNamesOfARangeThatAPartitionRegains) {
+  const std::string name = list_names_of_split().at(0);
+  const metadata::HashedName entry = hash_name(shot_, name);
+  const ShardId shard = find_name_owner(name);
+  for (const std::string& other : moved_names_) {
+    if (find_name_owner(other) != shard || hash_name(shot_, other).hash <= entry.hash) continue;
+    ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {shot_, other}))));
+    published_files_.erase("/shot/" + other);
+  }
+  apply_effect(shard, metadata::ShrinkPartition{shot_, entry.hash, 1});
+  expect_complete_repair();
+}
+
+TEST_F(FsckRepairTest, RemovalOfADirectoryErasesItsMovedEntries) {
+  ASSERT_THAT(list_names_of_split(), testing::Not(IsEmpty()));
+  for (const std::string& name : list_names("/shot"))
+    ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {shot_, name}))));
+  ASSERT_TRUE(
+      is_ok(run_client(session_->remove_entry({}, {kRootInode, "shot"}, RemoveKind::kDirectory))));
+  EXPECT_THAT(list_names_of_split(), IsEmpty());
+}
+
+TEST_F(FsckRepairTest, ReclamationStaysSuspendedWhileAFileWithASurplusNameIsRenamed) {
+  ClusterConnection& connection = cluster_->get_admin_connection();
+  ASSERT_TRUE(is_ok(
+      simulator_.run_task(change_cluster_map(connection, controller::AnnounceRecoveryRequest()))));
+  const auto state =
+      call_shard(get_home_shard(inner_), metadata::PeekEntryRequest{hash_name(inner_, "frame")});
+  set_entry(outer_, "surplus", state.target);
+  std::array<EntryName, 2> names{{{inner_, "frame"}, {shot_, choose_moved_name("frame")}}};
+  bool should_stop = false;
+  const auto rename_until_stopped = [&]() -> Task<Status> {
+    while (!should_stop) {
+      CO_RETURN_IF_ERROR(co_await session_->rename_entry({}, names[0], names[1]));
+      std::swap(names[0], names[1]);
+    }
+    co_return Status();
+  };
+  const auto renames = start_on_loop(client_->process.get_main_loop(), rename_until_stopped());
+  for (int attempt = 0; attempt < 20 && !HasFailure(); ++attempt) {
+    repair_damage();
+    EXPECT_TRUE(connection.get_map().awaits_link_repair ||
+                run_client(session_->get_attributes(file_))->link_count == 2)
+        << "attempt " << attempt;
+  }
+  should_stop = true;
+  ASSERT_TRUE(is_ok(simulator_.run_task(renames.get_value())));
+  repair_damage();
+  EXPECT_TRUE(report_.is_clean()) << format_fsck_text(report_);
+}
+
+TEST_F(FsckRepairTest, ChangesOfNewerFilesDoNotDelayTheEndOfARecovery) {
+  ClusterConnection& connection = cluster_->get_admin_connection();
+  ASSERT_TRUE(is_ok(
+      simulator_.run_task(change_cluster_map(connection, controller::AnnounceRecoveryRequest()))));
+  bool should_stop = false;
+  const auto publish_until_stopped = [&]() -> Task<Status> {
+    size_t index = 0;
+    while (!should_stop)
+      CO_RETURN_IF_ERROR(co_await publish_file(fmt::format("/shot/new-{}", index++), 1));
+    co_return Status();
+  };
+  const auto changes = start_on_loop(client_->process.get_main_loop(), publish_until_stopped());
+  repair_damage();
+  EXPECT_FALSE(connection.get_map().awaits_link_repair) << format_fsck_text(report_);
+  should_stop = true;
+  EXPECT_TRUE(is_ok(simulator_.run_task(changes.get_value())));
 }
 
 TEST_F(FsckRepairTest, RemovesAPartitionThatTheLayoutLacks) {
