@@ -7,7 +7,7 @@
 **Cause.** The temporary file of `rsync` stayed in the staging directory, all of which was linked into the copy.
 `strace` showed the same mistake in the next step: `cp -alf` replaces a file by linking it as `CuXXXXXX` in the copy and renaming that.
 
-**Fix.** Each run transfers into a new directory, and keeps those of earlier runs until its end, because they can have the only copy of a moved file.
+**Fix.** A run discards an incomplete transfer, and continues from a complete one. It empties the list of removals before it moves the first file.
 Files are renamed into place. Three further holes, from reading, were closed in the same script:
 
 - A killed shell leaves its `rm` running beside the repetition. The processes now inherit a lock.
@@ -20,6 +20,8 @@ Files are renamed into place. Three further holes, from reading, were closed in 
 | `cp -al --remove-destination` | Not run: a kill leaves a path missing that both snapshots have |
 | One `mv` per file, 8 at a time | 62 s for 20,000 files on a loaded machine, against 0.2 s for `cp` |
 | One `mv` per directory | Chosen; 1.2 s for 20,000 files in 200 directories |
+
+**A first version** transferred everything again beside a complete transfer. An independent tester (a model) showed that its repetition failed with `ENOSPC` for ever if the disk had only the documented free space.
 
 **Tests.** `SnapshotBackupTest.RepetitionAfterAKillDuringTheTransferGivesAnExactCopy` and `PartlyUpdatedCopyIsNotUpdatedToAnotherSnapshot` fail with the former script.
 In a separate run, `strace` killed the script's processes at each count of their renames, links, removals and other changes. All 60 repetitions gave an exact copy.

@@ -233,9 +233,12 @@ TEST_F(SnapshotBackupTest, PartlyUpdatedCopyIsNotUpdatedToAnotherSnapshot) {
       rm -f studio/* && echo "$name" >"studio/$name"
       reelfs snapshot create --config cluster/client.toml --name "$name"
     done
-    bash <(sed '/^rm -rf "[$]staging"$/,$d' update-backup) monday tuesday
+    bash <(sed '/rm -rf "[$]staging"$/,$d' update-backup) monday tuesday
     if bash update-backup monday wednesday; then exit 1; fi
+    # The repetition needs no space for a second transfer.
+    inode=$(stat --format %i backup/tuesday)
     bash update-backup monday tuesday
+    test "$(stat --format %i backup/tuesday)" = "$inode"
     bash update-backup tuesday wednesday
     rsync -aHXinc --delete studio/.snapshot/wednesday/ backup | diff /dev/null -
   )sh"));
