@@ -95,6 +95,20 @@ class FsckRepairTest : public FsckTest {
     EXPECT_THAT(report_.remedy, HasSubstr(remedy));
   }
 
+  Task<Status> rename_until_stopped(EntryName source, EntryName destination) {
+    while (!should_stop_) {
+      CO_RETURN_IF_ERROR(co_await session_->rename_entry({}, source, destination));
+      std::swap(source, destination);
+    }
+    co_return Status();
+  }
+  Task<Status> publish_until_stopped() {
+    for (size_t index = 0; !should_stop_; ++index)
+      CO_RETURN_IF_ERROR(co_await publish_file(fmt::format("/shot/new-{}", index), 1));
+    co_return Status();
+  }
+
+  bool should_stop_ = false;
   InodeId shot_;
   std::vector<std::string> moved_names_;
 };
@@ -168,23 +182,16 @@ TEST_F(FsckRepairTest, ReclamationStaysSuspendedWhileAFileWithASurplusNameIsRena
   const auto state =
       call_shard(get_home_shard(inner_), metadata::PeekEntryRequest{hash_name(inner_, "frame")});
   set_entry(outer_, "surplus", state.target);
-  std::array<EntryName, 2> names{{{inner_, "frame"}, {shot_, choose_moved_name("frame")}}};
-  bool should_stop = false;
-  const auto rename_until_stopped = [&]() -> Task<Status> {
-    while (!should_stop) {
-      CO_RETURN_IF_ERROR(co_await session_->rename_entry({}, names[0], names[1]));
-      std::swap(names[0], names[1]);
-    }
-    co_return Status();
-  };
-  const auto renames = start_on_loop(client_->process.get_main_loop(), rename_until_stopped());
+  const auto renames =
+      start_on_loop(client_->process.get_main_loop(),
+                    rename_until_stopped({inner_, "frame"}, {shot_, choose_moved_name("frame")}));
   for (int attempt = 0; attempt < 20 && !HasFailure(); ++attempt) {
     repair_damage();
     EXPECT_TRUE(connection.get_map().awaits_link_repair ||
                 run_client(session_->get_attributes(file_))->link_count == 2)
         << "attempt " << attempt;
   }
-  should_stop = true;
+  should_stop_ = true;
   ASSERT_TRUE(is_ok(simulator_.run_task(renames.get_value())));
   repair_damage();
   EXPECT_TRUE(report_.is_clean()) << format_fsck_text(report_);
@@ -194,17 +201,10 @@ TEST_F(FsckRepairTest, ChangesOfNewerFilesDoNotDelayTheEndOfARecovery) {
   ClusterConnection& connection = cluster_->get_admin_connection();
   ASSERT_TRUE(is_ok(
       simulator_.run_task(change_cluster_map(connection, controller::AnnounceRecoveryRequest()))));
-  bool should_stop = false;
-  const auto publish_until_stopped = [&]() -> Task<Status> {
-    size_t index = 0;
-    while (!should_stop)
-      CO_RETURN_IF_ERROR(co_await publish_file(fmt::format("/shot/new-{}", index++), 1));
-    co_return Status();
-  };
   const auto changes = start_on_loop(client_->process.get_main_loop(), publish_until_stopped());
   repair_damage();
   EXPECT_FALSE(connection.get_map().awaits_link_repair) << format_fsck_text(report_);
-  should_stop = true;
+  should_stop_ = true;
   EXPECT_TRUE(is_ok(simulator_.run_task(changes.get_value())));
 }
 

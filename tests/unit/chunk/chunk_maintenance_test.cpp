@@ -153,12 +153,13 @@ TEST_F(ChunkMaintenanceTest, CopyWithAQueuedDeletionIsNotConfirmed) {
             store, deletions.size() == 99 ? std::vector{chunk} : std::vector<ChunkReference>())));
   }
   const Peers peers(nodes_[1]->endpoint, nodes_[1]->map_holder, NodeId(1), LaneIndex());
-  const auto confirm_copy = [&]() -> Task<Result<bool>> {
+  const auto confirm_copy = [](const Peers& peers,
+                               ConfirmCopyRequest request) -> Task<Result<bool>> {
     const PeerPath path = peers.get_repair_path({NodeId(0)});
-    co_return co_await path.call(
-        ConfirmCopyRequest{chunk, map_.chunk_groups[chunk.group.value].members}, 1s);
+    co_return co_await path.call(request, 1s);
   };
-  EXPECT_TRUE(has_error(run_on_node(1, confirm_copy()), ErrorCode::kUnavailable));
+  const ConfirmCopyRequest request{chunk, map_.chunk_groups[chunk.group.value].members};
+  EXPECT_TRUE(has_error(run_on_node(1, confirm_copy(peers, request)), ErrorCode::kUnavailable));
   EXPECT_FALSE(deletions.back().is_ready());
   ASSERT_TRUE(is_ok(simulator_.run_task(deletions.back().get_value())));
   EXPECT_FALSE(store.is_deletion_pending(chunk));
