@@ -28,8 +28,7 @@ The leader does this with a logged cursor, so a crash of the command or of the n
 `tests/models/chunk_labels.py` found no violation in 300,000 runs of 60 steps, and finds one without each of its rules.
 The first design failed at seed 115: a former leader survives with the uncommitted move of a tail, whose chunk the others have collected. Hence rule 3 covers tails.
 Preferring the oldest label took bytes from the discarded log of an earlier recovery.
-**Open:** seed 634,911 of a longer search loses an unchanged byte. A leader fails with an uncommitted rebinding, its successor chooses another chunk, and a second recovery continues from the former.
-Logging each rebinding as a rewrite was not tried.
+Seed 634,911 of a longer search lost an unchanged byte, so [each rebinding is logged too](../bugs/recovery/second-recover-loses-rebinding.md).
 
 `ChunkRecoveryTest` checks the same properties on whole simulated clusters. One early run lost unchanged bytes, and did not recur after an unrelated change, so its cause is from reading:
 a returning dead disk had the labelled chunk, but had left its group, so the chunk counted as unreadable and the search as complete. Such a label now keeps the search open.
@@ -38,7 +37,7 @@ Of 85 later seeds none lost a byte. 16 of them stopped because the controller ha
 ## The other parts
 
 - **Surplus names.** The inode can be on a shard that was not recovered, so a flag in the map suspends all reclamation. `fsck --repair` clears it unless two scans find an inode with more entries than links.
-  A surplus name that is renamed during the scan can be missed.
+  A surplus name that was renamed during the scan [could be missed](../bugs/recovery/repair-misses-renamed-surplus-name.md).
 - **Empty shards.** The lost counters are unknown, so the map bounds the recovery epochs, and the shard skips the largest count for each. Eight uncounted recoveries are assumed if an earlier release ran any.
   The map must list the new voter: without that, no caller found the leader. This replaces `lost_shards`.
 - **A partly corrupt chunk** has its own finding, so that the procedure for lost data neither deletes its file nor [waits for ever](../bugs/recovery/lost-data-procedure-never-finishes.md).

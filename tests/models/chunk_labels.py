@@ -17,9 +17,8 @@ RULES = {"commit_plan": (459, True), "compare_stamps": (3410, True), "match_sour
          "use_logged_plan": (1450, True), "revert_rewrite": (52628, True),
          "drop_hidden_extent": (69, True), "suspend_verdicts": (1147, True),
          "keep_earlier_recovery": (549, True), "keep_plans": (3029, True),
-         "prefer_newest": (19968, False), "log_moved_tail": (40580, True)}
-# A known issue: the survivor has an uncommitted rebinding, and its successor chose another chunk.
-KNOWN_ISSUE_SEED = 634_911
+         "prefer_newest": (19968, False), "log_moved_tail": (40580, True),
+         "log_rebinding": (634_911, True)}
 
 Stamp = tuple[int, int]
 
@@ -39,10 +38,19 @@ class Chunk:
 
 
 @dataclass(frozen=True, eq=False)
+class Rebinding:
+    offset: int
+    original: Chunk
+    replacement: Chunk
+    is_identical: bool
+
+
+@dataclass(frozen=True, eq=False)
 class Plan:
     source: dict[int, Chunk]
     result: Chunk | None = None
     moved_tail: dict[int, int] = field(default_factory=dict)
+    rebinding: Rebinding | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -204,13 +212,13 @@ class Model:
         self.committed_count = 0
         self.commit_log()
 
-    def find_replacement(self, state: State, offset: int) -> tuple[Chunk, bool] | None:
-        """Returns the chunk, and whether it is certain to have the same value."""
-        missing = state.extents[offset]
+    def list_replacements(self, state: State, offset: int,
+                          missing: Chunk) -> list[tuple[Chunk, bool]]:
+        """Returns each chunk, and whether it is certain to have the same value."""
         for logged in state.plans.values():
             if logged.result is missing and logged.moved_tail:
                 self.chunks.append(Chunk(logged.moved_tail, state.write_epoch))
-                return self.chunks[-1], True
+                return [(self.chunks[-1], True)]
         threshold = next((stamp for write_epoch, stamp in state.recoveries
                           if missing.write_epoch < write_epoch), (self.term + 1, 0))
         candidates = [(plan.source[offset], True) for plan in state.plans.values()
@@ -224,6 +232,18 @@ class Model:
                 candidates.append((chunk, True))
             elif chunk.stamp > threshold or "compare_stamps" not in self.rules:
                 candidates.append((chunk, chunk.change_counter == state.change_counter))
+        for stamp, logged in state.plans.items():
+            rebinding = logged.rebinding
+            if rebinding and rebinding.offset == offset and rebinding.replacement is missing:
+                other_plans = {key: plan for key, plan in state.plans.items() if key != stamp}
+                earlier = self.list_replacements(replace(state, plans=other_plans), offset,
+                                                 rebinding.original)
+                candidates += [(chunk, is_identical and rebinding.is_identical)
+                               for chunk, is_identical in earlier]
+        return candidates
+
+    def find_replacement(self, state: State, offset: int) -> tuple[Chunk, bool] | None:
+        candidates = self.list_replacements(state, offset, state.extents[offset])
         candidates.sort(key=lambda candidate: candidate[0].stamp,
                         reverse="prefer_newest" in self.rules)
         return max(candidates, key=itemgetter(1)) if candidates else None
@@ -248,6 +268,9 @@ class Model:
             if (offset not in self.damaged_offsets and value != state.content[offset]
                     and (self.recovery_count == 1 or not self.has_lost_chunk)):
                 raise Violation(f"unchanged offset {offset} gets another value")
+            if "log_rebinding" in self.rules:
+                plan = Plan({}, rebinding=Rebinding(offset, state.extents[offset], *replacement))
+                state = replace(state, plans=state.plans | {(self.term, self.issue_number()): plan})
             if is_identical:
                 self.log.append(replace(state, extents=extents))
             else:
@@ -293,7 +316,6 @@ def main() -> int:
     for rule, run in RULES.items():
         assert find_violation(set(RULES), *run) is None, rule
         assert find_violation(set(RULES) - {rule}, *run), f"no violation without {rule}"
-    assert find_violation(set(RULES), KNOWN_ISSUE_SEED)
     return 0
 
 

@@ -139,6 +139,12 @@ Task<Status> ChunkRecovery::check_blocks(const ChunkRecoveryRow& recovery, Rewri
   for (const auto& [block, extents] : blocks) {
     for (const Extent& extent : extents) chunks.insert(extent.chunk);
   }
+  for (const auto& [inode, inode_rewrites] : search.rewrites) {
+    for (const RewriteRow& rewrite : inode_rewrites) {
+      for (const ReboundExtent& rebound : rewrite.rebound_extents)
+        chunks.insert(rebound.original.chunk);
+    }
+  }
   search.presences = co_await chunk::find_chunk_presences(peers, std::move(chunks));
   const auto is_damaged = [&](const Extent& extent) {
     return search.presences.at(extent.chunk).is_damaged();
@@ -170,9 +176,10 @@ Task<Status> ChunkRecovery::check_blocks(const ChunkRecoveryRow& recovery, Rewri
   for (const auto& entry : blocks) {
     co_await leader_.get_space().wait_for_credit();
     EditOutcome outcome;
+    LoggedRewrite rewrite(leader_, entry.first.inode);
     const auto rebind = [&](storage::View& view) {
       outcome = {};
-      return rebind_block(view, recovery, entry.first, search, outcome);
+      return rebind_block(view, recovery, entry.first, search, rewrite, outcome);
     };
     Status status = co_await leader_.get_leadership().execute_step(rebind);
     while (has_error(status, ErrorCode::kConflict)) {
@@ -181,6 +188,7 @@ Task<Status> ChunkRecovery::check_blocks(const ChunkRecoveryRow& recovery, Rewri
     }
     CO_RETURN_IF_ERROR(status);
     maintenance_.handle_outcome(outcome);
+    co_await rewrite.erase_row();
   }
   co_await sleep_for(kRecoveryPagePause);
   co_return Status();
@@ -206,7 +214,8 @@ Task<> ChunkRecovery::rewrite_moved_tails(Search& search) {
 }
 
 Status ChunkRecovery::rebind_block(storage::View& view, const ChunkRecoveryRow& recovery,
-                                   BlockId block, Search& search, EditOutcome& outcome) {
+                                   BlockId block, Search& search, LoggedRewrite& rewrite,
+                                   EditOutcome& outcome) {
   InodeRow row = load_inode(view, block.inode).value_or(InodeRow());
   const ExtentList extents = ContentReader(view, block.inode, row).load_block(block.index);
   const Rebinding rebinding = rebind_extents(
@@ -228,6 +237,7 @@ Status ChunkRecovery::rebind_block(storage::View& view, const ChunkRecoveryRow& 
   ContentEditor(view, block.inode, row, leader_.get_options().files, outcome)
       .replace_block(block.index, rebinding.extents);
   view.put_row(make_inode_key(block.inode), row);
+  rewrite.log_rebinding(view, rebinding.rebound_extents);
   record_coverage("file.block_rebound");
   return {};
 }

@@ -3,6 +3,7 @@
 #include "chunk/chunk_search.h"
 #include "metadata/lease/lease_table.h"
 #include "metadata/maintenance/content_maintenance.h"
+#include "metadata/maintenance/logged_rewrite.h"
 
 namespace reelfs::metadata::file {
 
@@ -43,7 +44,7 @@ class ChunkRecovery {
   // Writes each moved tail whose chunk is unreadable to a new chunk, which becomes its source.
   Task<> rewrite_moved_tails(Search& search);
   Status rebind_block(storage::View& view, const ChunkRecoveryRow& recovery, BlockId block,
-                      Search& search, EditOutcome& outcome);
+                      Search& search, LoggedRewrite& rewrite, EditOutcome& outcome);
 
   LeaderContext& leader_;
   LeaseTable& leases_;

@@ -57,6 +57,12 @@ void LoggedRewrite::log_tail_move(storage::View& view, const FileTail& tail,
   log_result(view, {chunk});
 }
 
+void LoggedRewrite::log_rebinding(storage::View& view, std::vector<ReboundExtent> extents) {
+  if (leader_.get_router().get_map().feature_version < kFeatureVersion5) return;
+  row_ = {.stamp = issue_stamp(), .rebound_extents = std::move(extents)};
+  view.put_row(key_, *row_);
+}
+
 Task<> LoggedRewrite::erase_row() {
   if (!row_) co_return;
   // After a failure, the next leader erases the row.

@@ -28,6 +28,8 @@ class LoggedRewrite {
   void log_result(storage::View& view, std::vector<chunk::ChunkReference> chunks);
   // Instead of both. The chunk needs no label: a replica that lacks this step has the tail.
   void log_tail_move(storage::View& view, const FileTail& tail, const chunk::ChunkReference& chunk);
+  // Instead of both, in the step of a forced recovery that rebinds `extents`.
+  void log_rebinding(storage::View& view, std::vector<ReboundExtent> extents);
   // Called when the result is committed, or the rewrite has failed.
   Task<> erase_row();
 

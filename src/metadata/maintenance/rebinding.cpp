@@ -23,8 +23,8 @@ bool is_later_rewrite(chunk::RewriteStamp stamp, const chunk::ChunkId& chunk,
   return survivor != survivors.end() && stamp > survivor->last_rewrite;
 }
 
-std::vector<Replacement> list_replacements(const InodeRow& row, const Extent& extent,
-                                           const RebindingSources& sources) {
+std::vector<Replacement> list_direct_replacements(const InodeRow& row, const Extent& extent,
+                                                  const RebindingSources& sources) {
   std::vector<Replacement> replacements;
   for (const auto& [chunk, label, stored_group] : sources.labelled_chunks) {
     const auto plan = std::ranges::find(sources.rewrites, label.stamp, &RewriteRow::stamp);
@@ -47,6 +47,33 @@ std::vector<Replacement> list_replacements(const InodeRow& row, const Extent& ex
     if (!is_result_of(rewrite, extent)) continue;
     for (const Extent& source : clip_extents(rewrite.source, extent.get_range()))
       replacements.push_back({source, rewrite.stamp});
+  }
+  return replacements;
+}
+
+// A survivor can have a rebinding that was never committed, and whose chunk was therefore
+// collected. Whatever can replace the original extent can then replace `extent`.
+std::vector<Replacement> list_replacements(const InodeRow& row, const Extent& extent,
+                                           const RebindingSources& sources) {
+  std::vector<Replacement> replacements;
+  std::vector<Replacement> originals = {{extent}};
+  for (size_t index = 0; index < originals.size(); ++index) {
+    const Replacement current = originals[index];
+    for (Replacement& replacement : list_direct_replacements(row, current.extent, sources)) {
+      replacement.is_identical &= current.is_identical;
+      replacements.push_back(replacement);
+    }
+    for (const RewriteRow& rewrite : sources.rewrites) {
+      for (const ReboundExtent& rebound : rewrite.rebound_extents) {
+        const auto part = rebound.replacement.clip_to(current.extent.get_range());
+        if (!part || current.extent.clip_to(part->get_range()) != part) continue;
+        const Extent original = rebound.original.clip_to(part->get_range()).value_or(*part);
+        if (std::ranges::count(originals, original, &Replacement::extent) > 0) continue;
+        originals.push_back(
+            {original, rewrite.stamp, current.is_identical && rebound.is_identical});
+        replacements.push_back(originals.back());
+      }
+    }
   }
   return replacements;
 }
@@ -104,7 +131,9 @@ Rebinding rebind_extents(const InodeRow& row, const ExtentList& extents,
     for (const Replacement& replacement :
          rank_replacements(list_replacements(row, extent, sources), presence, sources)) {
       for (const Extent& part : clip_extents(remaining_parts, replacement.extent.get_range())) {
-        insert_extent(result.extents, replacement.extent.clip_to(part.get_range()).value_or(part));
+        const Extent new_part = replacement.extent.clip_to(part.get_range()).value_or(part);
+        insert_extent(result.extents, new_part);
+        result.rebound_extents.push_back({part, new_part, replacement.is_identical});
         result.has_later_content |= !replacement.is_identical;
       }
       erase_extents(remaining_parts, replacement.extent.get_range());

@@ -26,6 +26,7 @@ struct Rebinding {
   // True if some bytes come from a later version of the file, in which they may differ.
   bool has_later_content = false;
   bool has_unreadable_extent = false;
+  std::vector<ReboundExtent> rebound_extents;
 };
 
 [[nodiscard]] Rebinding rebind_extents(const InodeRow& row, const ExtentList& extents,

@@ -1,10 +1,18 @@
-// The rows with which a forced recovery finds rewritten data. All are from feature version 4.
+// The rows with which a forced recovery finds rewritten data. From feature version 4.
 #pragma once
 
 #include "chunk/chunk_label.h"
 #include "metadata/content/content_rows.h"
 
 namespace reelfs::metadata::file {
+
+// A file range that a forced recovery has bound to another chunk.
+struct ReboundExtent {
+  Extent original;
+  Extent replacement;
+  // True if both are certain to have the same bytes.
+  bool is_identical = true;
+};
 
 // Exists from the plan of a rewrite until that has failed, or is known to be committed.
 struct RewriteRow {
@@ -14,6 +22,8 @@ struct RewriteRow {
   FileTail moved_tail;
   // Set by the step that substitutes them.
   std::vector<chunk::ChunkReference> new_chunks;
+  // Instead of the three fields above, for a rebinding. From feature version 5.
+  std::vector<ReboundExtent> rebound_extents;
 };
 
 // The state from which one forced recovery continued.
