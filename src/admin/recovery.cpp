@@ -1,12 +1,14 @@
 #include "admin/recovery.h"
 
 #include <algorithm>
+#include <map>
 
 #include "admin/display_text.h"
 #include "admin/map_change.h"
 #include "admin/row_scan.h"
 #include "controller/requests.h"
 #include "metadata/maintenance/rewrite_rows.h"
+#include "runtime/concurrency_limit.h"
 #include "server/requests.h"
 
 namespace reelfs::admin {
@@ -51,6 +53,16 @@ bool has_lost_every_replica(const ClusterStatus& status, const ShardHealth& shar
            std::ranges::find_first_of(replicas, lost_nodes) != replicas.end()));
 }
 
+std::optional<NodeId> find_unnamed_absent_node(const ClusterStatus& status,
+                                               const std::vector<NodeId>& lost_nodes) {
+  for (const NodeInfo& node : status.map->nodes) {
+    if (node.state != NodeState::kRemoved && !status.nodes[node.id.value] &&
+        std::ranges::count(lost_nodes, node.id) == 0)
+      return node.id;
+  }
+  return std::nullopt;
+}
+
 // Returns the node on which `shard`, which has lost every replica, restarts empty.
 Result<NodeId> choose_restart_node(const ClusterStatus& status, ShardId shard,
                                    const std::vector<NodeId>& lost_nodes) {
@@ -63,15 +75,13 @@ Result<NodeId> choose_restart_node(const ClusterStatus& status, ShardId shard,
     return make_refusal("it is new and empty, and the controller replaces it");
   if (status.map->feature_version < kFeatureVersion4)
     return make_refusal("to restart it empty, finish the upgrade and repeat this command");
+  if (const std::optional<NodeId> node = find_unnamed_absent_node(status, lost_nodes)) {
+    return make_refusal(
+        fmt::format("node {} may have an old one; start it, or name it with --lost-node", *node));
+  }
   std::vector<NodeId> nodes;
   for (const NodeInfo& node : status.map->nodes) {
-    if (node.state == NodeState::kRemoved) continue;
-    if (status.nodes[node.id.value]) {
-      nodes.push_back(node.id);
-    } else if (std::ranges::count(lost_nodes, node.id) == 0) {
-      return make_refusal(fmt::format(
-          "node {} may have an old one; start it, or name it with --lost-node", node.id));
-    }
+    if (node.state != NodeState::kRemoved && status.nodes[node.id.value]) nodes.push_back(node.id);
   }
   if (nodes.empty()) return make_refusal("no node answers");
   const auto replica = std::ranges::find_first_of(info.replicas, nodes);
@@ -83,6 +93,17 @@ uint64_t find_highest_recovery_epoch(const ClusterStatus& status) {
   for (const raft::GroupStatus* replica : list_answering_replicas(status))
     epoch = std::max(epoch, raft::get_recovery_epoch(replica->term));
   return epoch;
+}
+
+Task<Status> send_recovery_epoch(ClusterConnection& connection, NodeId node,
+                                 server::EnterRecoveryEpochRequest request) {
+  rpc::Channel& channel =
+      connection.get_channel(node, connection.get_map().get_lane(request.shard));
+  const auto response = co_await channel.call(request, kRecoveryTimeout);
+  if (response) co_return Status();
+  co_return make_error(response.error().code,
+                       "node {} has not stored the recovery of shard {}: {}; repeat this command",
+                       node, format_shard_name(request.shard), describe_error(response.error()));
 }
 
 }  // namespace
@@ -149,6 +170,17 @@ Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
   return plans;
 }
 
+Status check_absent_nodes(const ClusterStatus& status, const std::vector<RecoveryPlan>& plans,
+                          const std::vector<NodeId>& lost_nodes) {
+  if (std::ranges::count(plans, kControllerShard, &RecoveryPlan::shard) == 0) return {};
+  const std::optional<NodeId> node = find_unnamed_absent_node(status, lost_nodes);
+  if (!node) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "node {} may have a newer cluster map than the controller's survivor; start "
+                    "it, or name it with --lost-node",
+                    *node);
+}
+
 Task<Status> recover_shard(ClusterConnection& connection, RecoveryPlan plan) {
   if (plan.announcement) {
     const Status status = co_await change_cluster_map(connection, *plan.announcement);
@@ -169,6 +201,27 @@ Task<Status> recover_shard(ClusterConnection& connection, RecoveryPlan plan) {
   }
   CO_RETURN_IF_ERROR(co_await channel.call(AwaitLeadershipRequest{plan.shard, kRecoveryTimeout},
                                            kRecoveryTimeout + kNodeCallTimeout));
+  co_return Status();
+}
+
+Task<Status> spread_recovery_epochs(ClusterConnection& connection, std::vector<NodeId> lost_nodes) {
+  const ClusterStatus status = co_await collect_status(connection);
+  if (status.map->feature_version < kFeatureVersion5) co_return Status();
+  const std::vector<const raft::GroupStatus*> replicas = list_answering_replicas(status);
+  std::map<ShardId, uint64_t> epochs;
+  for (const raft::GroupStatus* replica : replicas)
+    epochs[replica->shard] =
+        std::max(epochs[replica->shard], raft::get_recovery_epoch(replica->term));
+  std::vector<Task<Status>> calls;
+  for (const raft::GroupStatus* replica : replicas) {
+    if (raft::get_recovery_epoch(replica->term) < epochs[replica->shard] &&
+        std::ranges::count(lost_nodes, replica->self.node) == 0)
+      calls.push_back(send_recovery_epoch(connection, replica->self.node,
+                                          {replica->shard, epochs[replica->shard]}));
+  }
+  for (const Status& result :
+       co_await wait_for_all_with_limit(std::move(calls), kNodeCallConcurrency))
+    CO_RETURN_IF_ERROR(result);
   co_return Status();
 }
 

@@ -36,9 +36,16 @@ Status check_awaited_nodes(const ClusterStatus& status, const std::vector<NodeId
 // those that check_survivors reports. Fails if there is none, or if the controller has no survivor.
 Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
                                                 const std::vector<NodeId>& lost_nodes);
+// Fails if `plans` recover the controller while a node neither answers nor is one of `lost_nodes`.
+// That node can have a newer cluster map, which the recovery would discard.
+Status check_absent_nodes(const ClusterStatus& status, const std::vector<RecoveryPlan>& plans,
+                          const std::vector<NodeId>& lost_nodes);
 // Makes the survivor the only voter and waits until it leads. Acknowledged changes that only the
 // lost nodes had are lost, and those nodes must never start again with their present disks.
 Task<Status> recover_shard(ClusterConnection& connection, RecoveryPlan plan);
+// Gives every replica that answers the latest recovery epoch of its shard, even if it cannot reach
+// the survivor. Omits `lost_nodes`. Does nothing below feature version 5.
+Task<Status> spread_recovery_epochs(ClusterConnection& connection, std::vector<NodeId> lost_nodes);
 // Follows the last recover_shard. Repairs the tree, after which removed files are reclaimed again.
 Task<FsckReport> repair_recovered_tree(ClusterConnection& connection, FsckOptions options = {});
 // Returns when each recovered shard has checked all of its blocks once. It does so by itself.

@@ -81,6 +81,10 @@ class Host {
   // state of an earlier replica is being destroyed.
   virtual Status restart_empty_group(ShardId shard, uint64_t recovery_epoch,
                                      std::vector<NodeId> target_nodes) = 0;
+  // Advances the replica's term to `recovery_epoch`, as a message of the recovered leader would. It
+  // then helps no earlier epoch to a majority, and its own recovery gets a later epoch. Returns
+  // false until the term is durable or the replica has a leader; call it again.
+  virtual bool enter_recovery_epoch(ShardId shard, uint64_t recovery_epoch) = 0;
   // Destroys the replica of a group whose members have all changed while it was unreachable, so
   // that nobody reports its removal. `committed_position` is an entry at which this member is known
   // not to belong to the group. Has no effect if the replica's log is more up to date than that.

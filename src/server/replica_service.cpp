@@ -32,6 +32,7 @@ ReplicaService::ReplicaService(ShardRouter& router, storage::ReplicaSet& replica
   register_handler<GetDigestRequest>(PeerRole::kAdministrator);
   register_handler<AvoidLeadershipRequest>(PeerRole::kNode);
   register_handler<ForceRecoveryRequest>(PeerRole::kAdministrator);
+  register_handler<EnterRecoveryEpochRequest>(PeerRole::kAdministrator);
   register_handler<RestartEmptyShardRequest>(PeerRole::kAdministrator);
   replicas_.add_observer({.on_gained = [this](const auto& leadership) {
     router_.set_leader(leadership->get_shard_id(), router_.get_own_node());
@@ -137,6 +138,19 @@ Task<Result<rpc::Empty>> ReplicaService::handle_request(ForceRecoveryRequest req
                          router_.get_own_node(), request.shard);
   }
   CO_RETURN_IF_ERROR(group->force_recovery());
+  co_return rpc::Empty{};
+}
+
+Task<Result<rpc::Empty>> ReplicaService::handle_request(EnterRecoveryEpochRequest request) {
+  const TimePoint deadline = get_loop().get_time() + kMaximumRequestWaitTime / 2;
+  while (!replicas_.get_host().enter_recovery_epoch(request.shard, request.recovery_epoch)) {
+    if (get_loop().get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "node {} did not store recovery_epoch {} of shard {}",
+                           router_.get_own_node(), request.recovery_epoch, request.shard);
+    }
+    co_await sleep_for(kRestartRetryDelay);
+  }
   co_return rpc::Empty{};
 }
 

@@ -30,6 +30,7 @@ class ReplicaService {
   Task<Result<storage::RowDigest>> handle_request(GetDigestRequest request);
   Task<Result<rpc::Empty>> handle_request(AvoidLeadershipRequest request);
   Task<Result<rpc::Empty>> handle_request(ForceRecoveryRequest request);
+  Task<Result<rpc::Empty>> handle_request(EnterRecoveryEpochRequest request);
   Task<Result<rpc::Empty>> handle_request(RestartEmptyShardRequest request);
 
   ShardRouter& router_;

@@ -96,6 +96,15 @@ struct ForceRecoveryRequest {
   ShardId shard;
 };
 
+// To the shard's lane. See raft::Host::enter_recovery_epoch. From feature version 5.
+struct EnterRecoveryEpochRequest {
+  static constexpr MethodId kMethod{686};
+  using Response = rpc::Empty;
+
+  ShardId shard;
+  uint64_t recovery_epoch = 0;
+};
+
 // To the shard's lane of any node. See raft::Host::restart_empty_group. From feature version 4.
 struct RestartEmptyShardRequest {
   static constexpr MethodId kMethod{685};

@@ -57,7 +57,16 @@ Status recover_cluster(const RecoverArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments.config_path));
   const std::vector<NodeId> lost_nodes(arguments.lost_nodes.begin(), arguments.lost_nodes.end());
   admin::ClusterStatus status = client->run_task(admin::collect_status(client->get_connection()));
-  if (arguments.accepts_data_loss && admin::plan_recovery(status, lost_nodes)) {
+  const auto spread_epochs = [&] {
+    return arguments.accepts_data_loss ? client->run_task(admin::spread_recovery_epochs(
+                                             client->get_connection(), lost_nodes))
+                                       : Status();
+  };
+  const auto first_plans = admin::plan_recovery(status, lost_nodes);
+  if (first_plans) RETURN_IF_ERROR(admin::check_absent_nodes(status, *first_plans, lost_nodes));
+  // An earlier run may have been interrupted before this step.
+  RETURN_IF_ERROR(spread_epochs());
+  if (arguments.accepts_data_loss && first_plans) {
     fmt::print(stderr,
                "waiting {} s, during which node {} must not run with its old data directory\n",
                admin::kLostNodeExpiryTime / 1s, fmt::join(lost_nodes, " or node "));
@@ -68,7 +77,9 @@ Status recover_cluster(const RecoverArguments& arguments) {
       has_error(plans, ErrorCode::kInvalidArgument) && status.map->awaits_link_repair;
   if (!resumes_repair) {
     RETURN_IF_ERROR(plans);
+    RETURN_IF_ERROR(admin::check_absent_nodes(status, *plans, lost_nodes));
     RETURN_IF_ERROR(recover_shards(*client, *plans, !arguments.accepts_data_loss));
+    RETURN_IF_ERROR(spread_epochs());
   }
   Status survivor_status = admin::check_survivors(status, lost_nodes);
   if (survivor_status) survivor_status = admin::check_awaited_nodes(status, lost_nodes);

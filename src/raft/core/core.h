@@ -78,6 +78,9 @@ class Core {
   [[nodiscard]] const Leader* get_leader() const { return leader_ ? &*leader_ : nullptr; }
   [[nodiscard]] const LogState& get_log() const { return log_; }
   [[nodiscard]] bool has_completed_write() const { return completed_write_count_ > 0; }
+  [[nodiscard]] bool has_unsynced_changes() const {
+    return has_unsubmitted_changes() || completed_write_count_ != submitted_write_count_;
+  }
   // Once set, the driver replaces the replica with a tombstone at this position.
   [[nodiscard]] std::optional<LogPosition> get_removal() const { return removal_; }
   // Leaves GroupStatus::shard and applied_index to the driver.

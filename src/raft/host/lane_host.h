@@ -20,6 +20,7 @@ class LaneHost final : public Host {
   Status start_group(ShardId shard, std::vector<Member> voters, bool is_verified) override;
   Status restart_empty_group(ShardId shard, uint64_t recovery_epoch,
                              std::vector<NodeId> target_nodes) override;
+  bool enter_recovery_epoch(ShardId shard, uint64_t recovery_epoch) override;
   void remove_group(ShardId shard, LogPosition committed_position) override;
   [[nodiscard]] Group* find_group(ShardId shard) override { return find_replica(shard); }
   [[nodiscard]] std::vector<GroupStatus> get_group_statuses() const override;

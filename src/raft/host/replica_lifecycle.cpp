@@ -149,6 +149,17 @@ Status LaneHost::restart_empty_group(ShardId shard, uint64_t recovery_epoch,
   return replica->restart_empty(recovery_epoch, std::move(target_nodes));
 }
 
+bool LaneHost::enter_recovery_epoch(ShardId shard, uint64_t recovery_epoch) {
+  Replica* const replica = find_replica(shard);
+  if (replica == nullptr) return true;
+  const Core& core = replica->get_core();
+  // Only the term of this message has an effect.
+  if (get_recovery_epoch(core.get_term()) < recovery_epoch)
+    replica->receive_message(context_.self,
+                             {Term(recovery_epoch * kTermsPerEpoch), ReadResponse{}});
+  return core.get_leader_member() || !core.has_unsynced_changes();
+}
+
 void LaneHost::remove_group(ShardId shard, LogPosition committed_position) {
   Replica* replica = find_replica(shard);
   if (replica != nullptr &&

@@ -116,6 +116,46 @@ TEST_F(LostNodeTest, LostNodesServeNothingUntilTheyReachTheSurvivor) {
   for (const char* name : {"approved", "final"}) EXPECT_TRUE(is_ok(look_up_through_node_one(name)));
 }
 
+// Node 4 reaches the administrator, but not the survivor.
+class SecondSurvivorTest : public LostNodeTest {
+ protected:
+  static constexpr NodeId kSecondSurvivor{4};
+
+  void SetUp() override {
+    start_nodes(5);
+    others_.pop_back();
+    SimulatedNetwork::Hosts hosts{&cluster_->get_host(kSurvivor)};
+    for (const NodeId node : others_) hosts.push_back(&cluster_->get_host(node));
+    simulator_.get_network().partition_hosts({&cluster_->get_host(kSecondSurvivor)}, hosts);
+    simulator_.run_for(5s);
+    kill_other_nodes();
+    simulator_.run_task(wait_for_lost_node_expiry(cluster_->get_admin_connection()));
+    ASSERT_NO_FATAL_FAILURE(recover_without(others_));
+    ASSERT_TRUE(is_ok(
+        simulator_.run_task(spread_recovery_epochs(cluster_->get_admin_connection(), others_))));
+    ASSERT_TRUE(is_ok(create_file("approved")));
+    cluster_->get_host(kSurvivor).kill_process();
+    simulator_.get_network().heal_partitions();
+  }
+};
+
+TEST_F(SecondSurvivorTest, LostNodesServeNothingWithIt) {
+  start_other_nodes();
+  simulator_.run_for(10s);
+  EXPECT_FALSE(is_approved_file_missing());
+}
+
+TEST_F(SecondSurvivorTest, ItsRecoveryHasALaterEpoch) {
+  cluster_->get_host(kSecondSurvivor).cut_power();
+  cluster_->start_node(kSecondSurvivor);
+  simulator_.run_for(5s);
+  others_.push_back(kSurvivor);
+  ASSERT_NO_FATAL_FAILURE(recover_shards(others_));
+  const ClusterStatus status = collect_status();
+  for (const controller::ReplicaStatus& replica : status.nodes[kSecondSurvivor.value]->replicas)
+    EXPECT_EQ(raft::get_recovery_epoch(replica.group.term), 2) << replica.group.shard.value;
+}
+
 TEST_F(LostNodeTest, MajorityServesAfterAShortDowntimeOfAllNodes) {
   start_nodes(3);
   simulator_.run_for(kLostNodeExpiryTime);

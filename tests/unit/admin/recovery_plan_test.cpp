@@ -69,6 +69,21 @@ TEST_F(RecoveryPlanTest, ShardThatAlsoAwaitsAnUnnamedNodeIsReported) {
   EXPECT_TRUE(has_error(check_awaited_nodes(status, lost_nodes), ErrorCode::kUnavailable));
 }
 
+TEST_F(RecoveryPlanTest, ControllerIsNotRecoveredWhileAnUnnamedNodeIsAbsent) {
+  std::vector<NodeId> lost_nodes = collect_status().map->controller.replicas;
+  NodeId other_node;
+  while (std::ranges::count(lost_nodes, other_node) > 0) other_node = other_node.get_next();
+  lost_nodes.erase(lost_nodes.begin());
+  for (const NodeId node : {lost_nodes[0], lost_nodes[1], other_node})
+    cluster_->get_host(node).cut_power();
+  simulator_.run_for(5s);
+  const ClusterStatus status = collect_status();
+  const std::vector<RecoveryPlan> plans = plan_recovery(status, lost_nodes).value();
+  EXPECT_TRUE(has_error(check_absent_nodes(status, plans, lost_nodes), ErrorCode::kUnavailable));
+  lost_nodes.push_back(other_node);
+  EXPECT_TRUE(is_ok(check_absent_nodes(status, plans, lost_nodes)));
+}
+
 TEST_F(RecoveryPlanTest, ShardWithoutASurvivorDoesNotPreventTheRecoveryOfOthers) {
   ASSERT_NO_FATAL_FAILURE(recover_from_survivor());
   for (const ShardHealth& shard : collect_status().shards) EXPECT_TRUE(shard.leader.has_value());
