@@ -14,7 +14,7 @@ A later commit is refused, and the client sends its data again. One fence serves
 |---|---|
 | Raise the minimum at once | Every write in progress in the cluster would be sent again. |
 | A fence before each audit | Audits of a small cluster follow each other within seconds, so a write that needs more than 8 s would never commit. |
-| One fence once a successor is complete | Built first. Every rebuild took 8 s longer, and `HealthyClusterSurvivesARackAfterAnotherHasReturned` failed. The fence now overlaps the copying. |
+| One fence once a successor is complete | Built first. Every rebuild took 8 s longer, and `HealthyClusterSurvivesARackAfterAnotherHasReturned` failed. Overlapping the fence with the copying did not suffice for that test; a shard without a recent writer now also skips the wait. |
 | A fence for the audited groups only | New writes to them still need a new epoch, and the collector then raises the minimum for all groups. |
 
 **The same mistake.** A disk copied uncommitted chunks only in its first comparison of a group.
@@ -25,5 +25,5 @@ A later commit is refused, and the client sends its data again. One fence serves
 **Tests.** These fail without the fix: `UncommittedChunkRebuildTest.CommitFailsAfterAHandoverHasForgottenItsHolders`, `UncommittedChunkTest.CommitFailsAfterItsLastHolderWasSafeToStop`,
 `ChunkMaintenanceTest.MemberThatMissedAWriteGetsItsCopyBeforeTheCommit` and `SuccessorCopiesTheUncommittedChunkOfAPredecessorThatWasAbsent`. The tester's script passes.
 
-**Cost.** A rebuild of copies takes at least 8 s, and `safe-to-stop` of an absent or faulty disk 8 s longer. An upload that then needs more than 8 s until its commit is sent again.
+**Cost.** While clients write, a rebuild of copies takes at least 8 s, and `safe-to-stop` of an absent or faulty disk 8 s longer. An upload that then needs more than 8 s until its commit is sent again.
 One method of feature version 5; there is no fence until the upgrade is complete.

@@ -19,11 +19,12 @@ Files are renamed into place. Three further holes, from reading, were closed in 
 | `cp -alf` | Leaves a temporary name |
 | `cp -al --remove-destination` | Not run: a kill leaves a path missing that both snapshots have |
 | One `mv` per file, 8 at a time | 62 s for 20,000 files on a loaded machine, against 0.2 s for `cp` |
-| One `mv` per directory | Chosen; 1.2 s for 20,000 files in 200 directories |
+| One `mv` per directory | Chosen; 1.2 to 1.5 s for 20,000 files in 200 directories |
 
-**A first version** transferred everything again beside a complete transfer. An independent tester (a model) showed that its repetition failed with `ENOSPC` for ever if the disk had only the documented free space.
+**A first version** transferred everything again beside a complete transfer. An independent tester (a model) showed that its repetition failed with `ENOSPC` for ever if the disk had only the documented free space,
+and that `find` refuses `-execdir` if `PATH` has a relative entry.
 
 **Tests.** `SnapshotBackupTest.RepetitionAfterAKillDuringTheTransferGivesAnExactCopy` and `PartlyUpdatedCopyIsNotUpdatedToAnotherSnapshot` fail with the former script.
-In a separate run, `strace` killed the script's processes at each count of their renames, links, removals and other changes. All 60 repetitions gave an exact copy.
+In a separate run, `strace` killed the script's processes at each count of their renames, links, removals and other changes. All 62 repetitions gave an exact copy.
 
 **Remains.** The script of f4194b65 still leaves these files. They are made by its other programs, on a file system that `reelfs` never sees.

@@ -92,9 +92,12 @@ Task<Result<chunk::UploadFence>> ChunkClassifier::fence_uploads(
         if (request.epoch)
           return chunk::UploadFence{*request.epoch, epochs.minimum >= *request.epoch};
         epochs.current.value += chunk::kMaximumEpochLead + 1;
-        view.put_row(Key(Table::kWriteEpochs), epochs);
         supersession_time_ = get_loop().get_time();
-        return chunk::UploadFence{epochs.current};
+        // The grace period only spares active writers a second upload.
+        if (supersession_time_ - writer_time_ >= leader_.get_options().files.epoch_grace_period)
+          epochs.minimum = epochs.current;
+        view.put_row(Key(Table::kWriteEpochs), epochs);
+        return chunk::UploadFence{epochs.current, epochs.minimum == epochs.current};
       });
 }
 

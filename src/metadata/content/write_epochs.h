@@ -30,6 +30,8 @@ class ChunkClassifier {
   Task<Result<std::vector<chunk::ChunkVerdict>>> classify_chunks(
       chunk::FindUnreferencedChunksRequest request);
   Task<Result<chunk::UploadFence>> fence_uploads(chunk::FenceUploadsRequest request);
+  // Called when a gateway asks for the current epoch, which it does while it writes chunks.
+  void record_writer() { writer_time_ = get_loop().get_time(); }
 
  private:
   // Raises the minimum if the grace period has passed, or else starts a new epoch if `is_needed`.
@@ -38,6 +40,7 @@ class ChunkClassifier {
   LeaderContext& leader_;
   // Not earlier than the time when the current epoch began.
   TimePoint supersession_time_ = get_loop().get_time();
+  TimePoint writer_time_ = get_loop().get_time();
 };
 
 }  // namespace reelfs::metadata::file

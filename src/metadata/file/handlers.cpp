@@ -20,12 +20,17 @@ Task<Result<chunk::UploadFence>> fence_uploads(ShardLeader& leader,
   return leader.get_files().get_classifier().fence_uploads(request);
 }
 
+Task<Result<WriteEpoch>> serve_write_epoch(ShardLeader& leader, GetWriteEpochRequest request) {
+  leader.get_files().get_classifier().record_writer();
+  return get_write_epoch(leader, request);
+}
+
 }  // namespace
 
 void register_handlers(MetadataService& service) {
   service.register_handler(&read_layout);
   service.register_handler(&commit_write);
-  service.register_handler(&get_write_epoch);
+  service.register_handler(&serve_write_epoch);
   service.register_handler(&allocate_range);
   service.register_handler(&seek_offset);
   service.register_handler(&read_symlink);
