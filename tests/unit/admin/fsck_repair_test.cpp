@@ -186,7 +186,9 @@ TEST_F(FsckRepairTest, ReclamationStaysSuspendedWhileAFileWithASurplusNameIsRena
       start_on_loop(client_->process.get_main_loop(),
                     rename_until_stopped({inner_, "frame"}, {shot_, choose_moved_name("frame")}));
   for (int attempt = 0; attempt < 20 && !HasFailure(); ++attempt) {
-    repair_damage();
+    // The two directories are then read at different times.
+    simulator_.run_task(run_fsck(
+        connection, {.recheck_delay = 100ms, .parallel_shard_count = 1, .repairs_damage = true}));
     EXPECT_TRUE(connection.get_map().awaits_link_repair ||
                 run_client(session_->get_attributes(file_))->link_count == 2)
         << "attempt " << attempt;

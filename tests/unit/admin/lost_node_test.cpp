@@ -146,7 +146,7 @@ TEST_F(SecondSurvivorTest, LostNodesServeNothingWithIt) {
 }
 
 TEST_F(SecondSurvivorTest, ItsRecoveryHasALaterEpoch) {
-  cluster_->get_host(kSecondSurvivor).cut_power();
+  cluster_->get_host(kSecondSurvivor).kill_process();
   cluster_->start_node(kSecondSurvivor);
   simulator_.run_for(5s);
   others_.push_back(kSurvivor);
