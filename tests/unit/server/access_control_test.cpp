@@ -27,8 +27,8 @@ TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
        1121, 1122, 1123, 1126, 124,  127,   // Shard status, rows and digests
        1395, 1396, 1397,                    // Summaries of rows
        205,  206,  223,  228,  1290, 1293,  // Chunk verification, usage and audits
-       217,                                 // Corrupt blocks
-       685,  1682, 1683, 1684,              // Empty restarts, and the repairs of a recovery
+       217,  1294,                          // Corrupt blocks, and the fence of uploads
+       685,  686,  1682, 1683, 1684,        // Empty restarts, and the repairs of a recovery
        1111, 1112, 1150, 1151, 125,  1170,  // Membership, forced recovery and command ids
        1342, 1453, 1490, 1491, 1492, 1493,  // Evicting and listing sessions
        1562, 1563, 1564,                    // Snapshots, and the announcement of a recovery
