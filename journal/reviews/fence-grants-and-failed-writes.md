@@ -27,7 +27,7 @@ The scripts need harness.py of this directory. Each passes with --control.
 Finds 1 and 3 are fixed by c36060b1, and their scripts pass. Find 2 is open. The fix of the rename that publishes a failed write had not reached main, so it is not reviewed.
 A side effect of c36060b1, which I did not count as a bug: a lock call that overlaps a local append to another file makes the daemon send itself a setattr, so `inotify` reports a false `IN_ATTRIB` (35 in 153 lock calls; base: 0).
 
-The large run of find 3 made thread creation fail from about 09:33:13 to 09:34:20, probably for the whole machine. The lead has been told.
+The large run of find 3 made thread creation fail from about 09:33:13 to 09:34:20, probably for the whole machine.
 
 ## Replaced tests that are less strict than their predecessors
 
