@@ -85,3 +85,5 @@ One file per mechanism: the problem, the options with their numbers, and the cho
 - [Trash](trash.md)
 - [Usage and quotas](usage-and-quotas.md)
 - [Importing a tree](import.md)
+- [Loss marks](loss-marks.md)
+- [A lost lock fences its whole mount](mount-fence.md)

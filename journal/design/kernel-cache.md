@@ -67,6 +67,9 @@ That is the limit of a refused lookup, which `off` has too. Confirming such a na
 
 A privileged caller that starts inside a tree sends no request for the cached part, so no design that caches a directory of mode 2770 can see it. It gets what needs no right in the directory, which is the `stat` and `chdir` that the review of the design accepted for root.
 
+**The default is `names`.** The review accepted only root's `stat`, `chdir` and `access` of a cached directory. `full` still gives a holder of a capability the same, and gives both an `inotify` watch, `listxattr` and the ACL
+inside a private tree. Its `access` can also be wrong for 6 s after an export has become read-only. `names` is the fastest mode without those, and takes twice as long.
+
 ## The ACL of the root
 
 The kernel creates the root's inode before `FUSE_INIT`, with `ACL_DONT_CACHE`. Linux 6.1 and 6.12 overwrite that at the first getattr, but 7.3 does not. A warm miss six directories deep, by another user, in a `dev` build:

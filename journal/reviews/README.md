@@ -34,3 +34,9 @@ Independent checks, outside suites, and leads from reading.
 - [Second independent test of the trash](trash.md)
 - [Independent test of one NFS file system per export](nfs-file-system-per-export.md)
 - [10,000 seeds, the upgrade and the first use of release 0.5.0](seeds-of-0.5.0.md)
+- [Independent test of the expiry clock, the upgrade from f4194b65 and backups](expiry-upgrade-and-backups.md)
+- [Independent test of the mount's fence, lock grants and failed writes](fence-grants-and-failed-writes.md)
+- [Histories with five replicas, the fence relay and the export cache](histories-of-version-5.md)
+- [Second independent test of the kernel cache, the prefetch and restarts](kernel-cache-second-test.md)
+- [Independent test of import, the trash and quotas at their limits](operator-tools-at-limits.md)
+- [The reproduction scripts of f4194b65, run on 2c1870f8](scripts-of-f4194b65-on-version-5.md)

@@ -35,3 +35,7 @@
 - [An upgrade broke the mounts of a renamed export](upgrade-changes-export-selection.md)
 - [Exporting a parent broke the mounts that lead to an export](wider-export-empties-mount.md)
 - [The first removal of an ACL gave its mask to the group](first-acl-removal-grants-mask.md)
+- [The kernel cache led privileged callers through a private directory](cache-passes-private-directory.md)
+- [`access` reported a cached directory of a read-only export as writable](cached-directory-stays-writable.md)
+- [A mount opened and listed cached files after their directory had left the export](cached-open-outside-export.md)
+- [A repeated import gave a private copy the permissions of a mount point](import-opens-copy-of-unmounted-directory.md)

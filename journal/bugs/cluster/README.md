@@ -52,3 +52,9 @@
 - [Two firewalled nodes of five are never declared dead](two-firewalled-nodes-stay-active.md)
 - [A leader that accepted no new connections blocked its shards and expired live sessions](unreachable-leader.md)
 - [A lock call took 15 s, and calls stalled for 11 s (open)](untraced-stalls.md)
+- [A leader's background task ended silently at its first error](background-tasks-end-silently.md)
+- [After an outage, a client needed minutes to find the only node that it reached](client-searches-too-slowly.md)
+- [A new leader loaded its NFS opens in quadratic time, and meanwhile expired connected clients](leader-start-expires-connected-clients.md)
+- [Feature version 4 gained fields after its release](released-format-gained-fields.md)
+- [While commits stalled, the healthy leader grew by 23 GiB per hour](stalled-commits-exhaust-memory.md)
+- [While commits stalled, connected clients lost their locks](stalled-commits-expire-connected-clients.md)

@@ -35,3 +35,7 @@
 - [The remount of a writable export dropped `sync`](remount-sync-flag.md)
 - [A write-back replaced a later modification time](write-back-overtakes-utime.md)
 - [A write discarded a later store to a mapping](write-discards-later-store.md)
+- [A failed direct write truncated the file, and with it another client's synced data](failed-direct-write-truncates.md)
+- [A failed write left zeros below later writes](failed-write-leaves-hole.md)
+- [A write with a restored modification time was invisible to other mounts](restored-time-hides-write.md)
+- [An append of at most 1 MiB was torn by another mount's appends](torn-append.md)

@@ -20,3 +20,4 @@
 - [Task limits, missing capabilities and old kernels](restricted-environment.md)
 - [A client stayed slow after a double failure](slow-client-after-double-failure.md)
 - [The daemon kept a record for each caller of `stat`](stat-callers-accumulate.md)
+- [A restart lost the signal of a blocking lock call](restart-loses-interrupt.md)

@@ -21,3 +21,13 @@
 - [A write at `SEEK_END` under a lock overwrote another mount's record](seek-end-under-lock.md)
 - [An unlock waited for writes that followed its call](unlock-waits-for-later-writes.md)
 - [An unlock waits for unrelated files (open)](unlock-waits-for-other-files.md)
+- [A discarded store killed other processes, and a refused write stayed visible](discarded-store-raises-sigbus.md)
+- [The search for an expired lock's holders missed some of them](fence-misses-holders.md)
+- [A lock's grant kept the old size of another file](grant-keeps-old-size.md)
+- [Each grant started threads for every changed open file](grant-starts-thread-per-file.md)
+- [The stores under a lock that was closed during a partition overwrote the next holder's data](lock-closed-in-partition.md)
+- [A POSIX lock outlasted its process after its descriptor was closed during the wait](lock-outlives-closed-waiter.md)
+- [A POSIX lock that a close had released still hid a store](released-lock-hides-store.md)
+- [A mapped store under a lock file reverts another client's record in its page](store-under-lock-file-reverts-record.md)
+- [After `O_TRUNC` had overlapped a write, a lock holder saw an empty file](truncating-open-resets-size.md)
+- [Each unlock opens and syncs every cached `O_RDWR` file of its mount](unlock-opens-every-file.md)

@@ -27,3 +27,9 @@ The skip is deleted (`MountDelayedLockFileTest.HolderHasTheSizeOfTheAppendOfAKil
 **Cost.** While any open file of a mount has no available shard, none of its lock requests is granted. A detached mount grants none while it has a file open that another client has truncated.
 
 **Remains.** A grant does not refresh a file whose `open` is still running. That was read in the code, and not reproduced.
+
+**Two more tests relied on a grant without the size,** which the first run of all mount tests showed.
+
+- `MovedMountNeverReadsWithAnOldSize` required a grant to a handle that bypasses the page cache, while the kernel kept the old size. `RWF_APPEND` would use that size.
+  It now requires `EIO` or the present size, and a grant once the mount is back at its path.
+- `unlock_blocks_other_processes.py` searched for an available lock file by locking, beside unavailable open files. Its holders now lock before the kill. It no longer prints the outcome of a second local lock call, which was not part of its verdict.

@@ -39,3 +39,9 @@
 - [Frequent changes of its parent delay a working directory's move](touched-parent-delays-following.md)
 - [A lost write of an unlinked file failed the renames of its former ancestors](unlinked-file-fails-directory-rename.md)
 - [A directory stayed at a former path, and its rename gave ESTALE](walk-confirms-renamed-dentry.md)
+- [`fstat` of a cached link's descriptor gave `ESTALE` after its removal](cached-link-descriptor.md)
+- [A cached directory that became a mount point kept its old name](cached-mount-point.md)
+- [`getcwd` did not follow a move after a cached `chdir`](cached-working-directory.md)
+- [A change could apply after its mount's daemon had died](change-after-daemon-death.md)
+- [A directory's rename omitted the lost write of an evicted or hidden file](directory-rename-misses-loss.md)
+- [Another mount's rename replaced a frame with a file whose write had failed](other-mount-publishes-failed-write.md)

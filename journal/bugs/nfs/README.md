@@ -59,3 +59,9 @@
 - [After its own write, an NFS client kept pages that another client had overwritten](nfs-write-hides-remote-write.md)
 - [A partly connected node blocks NFS reads (open)](partly-connected-gateway.md)
 - [Two cloned NFS clients never finished their mounts](two-clones-never-mount.md)
+- [Cloned machines behind a proxy run requests twice](nfs-clones-run-requests-twice.md)
+- [A killed NFS request applies when the network returns](nfs-killed-request-outlasts-outage.md)
+- [Killed NFS requests double each other's timeout](nfs-killed-requests-raise-timeout.md)
+- [The writer of a read-only file loses its data in an expiry](nfs-reclaim-checks-mode.md)
+- [A second mount removes the fence of an expired machine, or its buffered data](nfs-reclaim-complete-ends-fence.md)
+- [A timeout of a reclaim removes the fence](nfs-reclaim-timeout-ends-fence.md)

@@ -21,3 +21,7 @@
 - [Other commands starved `snapshot create`](snapshot-creation-starves.md)
 - [`snapshot diff` timed out on a directory that was filled later](snapshot-diff-times-out.md)
 - [A snapshot keeps a file that was removed just before it (open)](snapshot-holds-removed-file.md)
+- [A backup omitted a change below a surplus name](backup-below-surplus-name.md)
+- [A killed `snapshot diff --removed` made the backup delete unchanged directories](killed-diff-deletes-subtree.md)
+- [The repetition of a killed backup left temporary files in the copy](repeated-backup-keeps-temporary-file.md)
+- [`undelete` gave a path to an older directory instead of its last file](undelete-prefers-older-directory.md)

@@ -38,3 +38,6 @@
 - [A full voter exhausts its disk while the cluster has space](full-voter-exhausts-its-disk.md)
 - [A full cluster reports space that its deletions then use](full-cluster-reports-space-that-deletions-use.md)
 - [Writes to small metadata disks do not finish (open)](writes-to-small-disks-do-not-finish.md)
+- [An absent node beside a full disk expired the whole trash](absent-node-expires-trash.md)
+- [`ENOSPC` waited for the write rate](enospc-waits-for-the-write-rate.md)
+- [The snapshot of a learner took its disk's margin](learner-takes-the-margin.md)

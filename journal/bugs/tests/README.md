@@ -11,3 +11,5 @@
 - [The soak test could fail in its cleanup](soak-cleanup.md)
 - [A test of mapped stores could wait for the node that it had stopped](split-write-test-hangs.md)
 - [A test in the Linux guest times out without any output](guest-hangs-silently.md)
+- [A test delayed a fill instead of its own reply](delay-selects-a-fill.md)
+- [The tests did not install `mount.nfs`](nfs-common-is-not-installed.md)

@@ -119,7 +119,7 @@ void add_mount_command(CLI::App& app) {
           "What the kernel may cache of leased directories: names and attributes, names, or "
           "nothing")
       ->check(CLI::IsMember(cache_modes))
-      ->default_str("full");
+      ->default_str("names");
   command.add_flag("--kernel-cache")->description("Has no effect; accepted for old fstab entries");
   command
       .add_option("--cached-inodes", arguments->options.cached_inode_limit,

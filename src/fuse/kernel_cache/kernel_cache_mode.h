@@ -4,14 +4,14 @@
 
 namespace reelfs::fuse {
 
-// What the kernel may use without a request. The first two modes make a launch several times
-// slower, and suit a machine that cannot meet the assumptions of kFull in docs/guarantees.md. See
-// journal/design/kernel-cache.md.
+// What the kernel may use without a request. See journal/design/kernel-cache.md.
 enum class KernelCacheMode : uint8_t {
   kOff,
   // The names of directories and symbolic links.
   kNames,
-  // Also the attributes of directories.
+  // Also the attributes of directories, which halves the time of a render task. Off by default,
+  // because privileged callers then reach more (docs/linux-limits.md). Turn it on for a machine
+  // whose privileged processes are trusted, and which meets the assumptions in docs/guarantees.md.
   kFull,
 };
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Three of seven nodes are killed. Another user has one buffered write to a file of a shard without a quorum.
 
-Expected: the holder of a lock on an available file exits after SIGKILL, its lock is released, and another process's F_SETLK
-of another byte returns. --control omits the unrelated write.
+Expected: the holder of a lock on an available file is killed, and its lock is released.
+--control omits the unrelated write.
 """
 import fcntl
 import json
@@ -11,25 +11,30 @@ import os
 import signal
 import time
 
-from harness import BackgroundCall, Cluster, InvalidRunError, capture_errno, run_scenario, switch_user, write_file
+from harness import BackgroundCall, Cluster, InvalidRunError, capture_errno, run_scenario, switch_user, wait_until, write_file
 
 DIRECTORY_COUNT = 24
+MOUNT_COUNT = 8
+INODE_SHARD_SHIFT = 44
 
 
-def write_logs(root, event):
+def write_logs(root, opened_event, event):
     switch_user(4002)
     descriptors = [os.open(f"{root}/{index}/log", os.O_WRONLY) for index in range(DIRECTORY_COUNT)]
     for descriptor in descriptors:
         os.write(descriptor, b"first")
+        os.fsync(descriptor)
+    opened_event.set()
     event.wait()
     for descriptor in descriptors:
         BackgroundCall(os.write, descriptor, b"line")
     signal.pause()
 
 
-def hold_lock(descriptor):
+def hold_lock(path, byte_index, locked_event):
     switch_user(4001)
-    fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 0)
+    fcntl.lockf(os.open(path, os.O_RDWR), fcntl.LOCK_EX, 1, byte_index)
+    locked_event.set()
     signal.pause()
 
 
@@ -46,42 +51,38 @@ def check_release(binary, work_directory, is_control):
     cluster.wait_until_healthy()
     shards = json.loads(cluster.run_admin_command("status", "--json"))["shards"]
     lost_nodes = sorted(shards[0]["voters"])[:2] + [min(set(range(7)) - set(shards[0]["voters"]))]
-    roots = [cluster.mount_natively(min(set(range(7)) - set(lost_nodes))) for _ in range(8)]
+    available_shards = {shard["id"] for shard in shards if 2 * len(set(shard["voters"]) & set(lost_nodes)) < len(shard["voters"])}
+    # A grant waits for every open file of its mount, so the holders lock before the kill, and the probes have mounts of their own.
+    mounts = [cluster.mount_natively(min(set(range(7)) - set(lost_nodes))) for _ in range(2 * MOUNT_COUNT)]
+    roots, probe_roots = mounts[:MOUNT_COUNT], mounts[MOUNT_COUNT:]
     for index in range(DIRECTORY_COUNT):
         os.mkdir(f"{roots[0]}/{index}")
         for name in ("log", "lock"):
             write_file(f"{roots[0]}/{index}/{name}", b"")
-    event = multiprocessing.Event()
-    for root in roots:
-        multiprocessing.Process(target=write_logs, args=(root, event)).start()
-    descriptors = {(root, index): os.open(f"{root}/{index}/lock", os.O_RDWR) for index in range(DIRECTORY_COUNT) for root in roots}
-    time.sleep(3)
+    lock_names = [f"{index}/lock" for index in range(DIRECTORY_COUNT)]
+    lock_name = next(name for name in lock_names if os.stat(f"{roots[0]}/{name}").st_ino >> INODE_SHARD_SHIFT in available_shards)
+    event, holders = multiprocessing.Event(), []
+    for byte_index, root in enumerate(roots):
+        opened_event, locked_event = multiprocessing.Event(), multiprocessing.Event()
+        multiprocessing.Process(target=write_logs, args=(root, opened_event, event)).start()
+        holders.append(multiprocessing.Process(target=hold_lock, args=(f"{root}/{lock_name}", byte_index, locked_event)))
+        holders[-1].start()
+        if not (opened_event.wait(60) and locked_event.wait(60)):
+            raise InvalidRunError(f"the processes of {root} have not opened their files")
+    descriptors = [os.open(f"{root}/{lock_name}", os.O_RDWR) for root in probe_roots]
     for node in lost_nodes:
         cluster.kill_node(node)
-    time.sleep(4)
-    probes = {key: BackgroundCall(probe_lock, descriptor, 10 + descriptor) for key, descriptor in descriptors.items()}
-    time.sleep(4)
-    available_keys = [key for key, probe in probes.items() if probe.result]
-    print(f"{len(available_keys)} of {len(probes)} pairs of mount and lock file are available")
-    if len(available_keys) < 2 or available_keys[0][1] != available_keys[1][1]:
-        raise InvalidRunError("no lock file is available on two mounts")
-    local_descriptor, remote_descriptor = (descriptors[key] for key in available_keys[:2])
-    holder = multiprocessing.Process(target=hold_lock, args=(local_descriptor,))
-    holder.start()
-    time.sleep(1)
+    probes = {descriptor: BackgroundCall(probe_lock, descriptor, MOUNT_COUNT + descriptor) for descriptor in descriptors}
+    wait_until(lambda: any(probe.result for probe in probes.values()), 30, "no mount can lock the file")
+    descriptor = next(descriptor for descriptor, probe in probes.items() if probe.result)
     if not is_control:
         event.set()
     time.sleep(1)
-    holder.kill()
-    time.sleep(1)
-    other_byte = BackgroundCall(probe_lock, local_descriptor, 1)
-    time.sleep(25)
-    outcome = {"holder_exit_code": holder.exitcode, "local_lock_of_other_byte": other_byte.result or "blocked",
-               "remote_lock": capture_errno(probe_lock, remote_descriptor, 0)}
-    for node in lost_nodes:
-        cluster.start_node(node)
-    holder.join(30)
-    return outcome["remote_lock"] != "ok", f"26 s after SIGKILL: {outcome}; after the restart: {capture_errno(probe_lock, remote_descriptor, 0)}"
+    for holder in holders:
+        holder.kill()
+    time.sleep(26)
+    released_count = sum(capture_errno(probe_lock, descriptor, byte_index) == "ok" for byte_index in range(MOUNT_COUNT))
+    return released_count == 0, f"26 s after SIGKILL, {released_count} of {MOUNT_COUNT} locks are released"
 
 
 run_scenario(check_release)

@@ -151,10 +151,18 @@ TEST_F(MountSemanticsTest, MovedMountNeverReadsWithAnOldSize) {
   EXPECT_TRUE(run_script("truncate -s 3 b/file"));
   EXPECT_EQ(lock_range(holder, F_SETLKW, F_WRLCK), EIO);
   holder = open_file("moved/mount/file");
-  // The kernel releases the first handle asynchronously.
-  EXPECT_TRUE(wait_until([&] { return lock_range(holder, F_SETLKW, F_WRLCK) == 0; }));
   EXPECT_EQ(read_file_text(holder), "add");
+  // RWF_APPEND would use the kernel's size, although this handle bypasses the page cache.
+  if (const int error = lock_range(holder, F_SETLKW, F_WRLCK); error != EIO) {
+    EXPECT_EQ(error, 0);
+    struct statx cached = {};
+    ASSERT_EQ(
+        statx(holder.get_value(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &cached), 0);
+    EXPECT_EQ(cached.stx_size, 3);
+  }
   EXPECT_TRUE(run_script("mv moved parent"));
+  EXPECT_EQ(lock_range(holder, F_SETLKW, F_WRLCK), 0);
+  EXPECT_EQ(read_file_text(holder), "add");
 }
 
 TEST_F(MountSemanticsTest, StatLosesNoStoreToAMapping) {
