@@ -34,3 +34,5 @@
 - [Returning disks copy the chunks of failed writes](returned-disks-copy-abandoned-chunks.md)
 - [`safe-to-stop` accepted an active disk with the last copy](safe-to-stop-accepts-last-copy.md)
 - [A readable stripe with damage in many fragments was never repaired](stripe-with-scattered-damage.md)
+- [`fsync` succeeded for data that only forgotten disks had](audit-omits-uncommitted-chunks.md)
+- [A disk confirmed a copy whose deletion it had queued](confirmed-copy-is-deleted.md)

@@ -34,3 +34,8 @@
 - [One shard without a survivor prevented the recovery of all others](recover-without-survivor.md)
 - [Recovered shards never regained five voters](recovered-shards-are-not-rebuilt.md)
 - [About 40 recoveries exhausted a shard's inode numbers](recoveries-exhaust-inode-numbers.md)
+- [`recover` restored a removed export](recover-discards-newer-map.md)
+- [`recover` lost the names of old files whose directory had split](recover-discards-split.md)
+- [The repair missed a surplus name of a file that was being renamed](repair-misses-renamed-surplus-name.md)
+- [A second `recover` could lose bytes that the first had rebound](second-recover-loses-rebinding.md)
+- [A second survivor did not learn of a recovery](second-survivor-misses-recovery.md)

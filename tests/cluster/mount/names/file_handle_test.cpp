@@ -101,6 +101,8 @@ TEST_F(FileHandleTest, KnownIssueHandleOutlastsTheMountOfAnExport) {
 
 // The check is expected to fail: a mount with --source has no bound root.
 TEST_F(FileHandleTest, KnownIssueHandleOfTheRootIsValidOnAMountWithASource) {
+  ASSERT_TRUE(
+      run_script("umount a; reelfs mount --config cluster/client.toml --kernel-cache-mode full a"));
   if (!run_script("findmnt --output FSROOT --mountpoint a", "/reelfs"))
     GTEST_SKIP() << "no mount has a bound root on this kernel";
   ASSERT_TRUE(run_script("umount b; reelfs mount --config cluster/client.toml --source studio b"));
