@@ -102,3 +102,15 @@ d1980275 made `full` the default, and e4453a40 reverted that after the first ful
   The clone loses its own read-only flag, which no remount would clear.
 
 Below about 13 calls/s the cache [costs a mount more CPU time](../performance/mount-cpu.md) than it saves.
+
+## The cost of the default `names`
+
+`scripts/measure-targets REELFS task` alternated f4194b65 and 6b768381 on another machine with 32 cores. Its host was busy, so only the first round says much. No peer was run.
+
+| Round | f4194b65, p50 in ms | 6b768381 | Seconds that the CPUs waited for the host |
+|---|---|---|---|
+| 1 | 3,736 | 2,523 | 2.9; 3.6 |
+| 2 | 6,357 | 9,437 | 31; 33 |
+| 3 | 10,093 | 3,473 | 27; 11 |
+
+Commit 8e96e9b6 took 385 ms in this row, so most of the kernel cache's gain is lost by default. It returns only with a mode that caches attributes and stays within the accepted deviation.
