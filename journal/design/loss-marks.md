@@ -32,3 +32,6 @@ A mark can be false: the write may have committed before its session ended, or a
 One range covers all losses of a file. Such a file replaces another only after that range has been written again; removing the destination first always works.
 
 No mark is stored if the daemon dies, if the export still refuses the writer's changes at its last `close`, or before feature version 5.
+
+The first full run failed in the soak test, whose model let a file with a failed write replace another. The model now accepts `EIO` for exactly those files, and then checks that both files are unchanged.
+It does not require the refusal, because a full cluster can refuse the mark itself, which needs the space of a rewrite (by reading).

@@ -150,6 +150,10 @@ Task<Status> FileWorker::replace_other_file(size_t file_index) {
   const EntryName source = files_[file_index].entry;
   const EntryName destination = files_[replaced_index].entry;
   const Status status = co_await session_->rename_entry({}, source, destination);
+  if (files_[file_index].has_failed_write && has_error(status, ErrorCode::kIoError)) {
+    CO_RETURN_IF_ERROR(co_await verify_file(file_index));
+    co_return co_await verify_file(replaced_index);
+  }
   CO_ASSIGN_OR_RETURN(const bool is_moved, shared_.check_outcome(status));
   if (!is_moved) co_return Status();
   files_[file_index].entry = destination;
@@ -202,6 +206,7 @@ Task<Status> FileWorker::write_new_content(client::OpenFile& open_file, File& fi
   CO_ASSIGN_OR_RETURN(const bool is_written,
                       shared_.check_outcome(write_status ? close_status : write_status));
   if (is_written) file.content = content;
+  file.has_failed_write = !is_written;
   co_return Status();
 }
 

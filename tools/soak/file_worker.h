@@ -64,6 +64,8 @@ class FileWorker {
     EntryName entry;
     InodeId inode;
     bench::FileContent content;
+    // Such a file may replace no other.
+    bool has_failed_write = false;
   };
   using Operation = Task<Status> (FileWorker::*)(size_t file_index);
 
