@@ -40,3 +40,4 @@ Independent checks, outside suites, and leads from reading.
 - [Second independent test of the kernel cache, the prefetch and restarts](kernel-cache-second-test.md)
 - [Independent test of import, the trash and quotas at their limits](operator-tools-at-limits.md)
 - [The reproduction scripts of f4194b65, run on 2c1870f8](scripts-of-f4194b65-on-version-5.md)
+- [Review of ten replaced tests](replaced-tests-of-version-5.md)

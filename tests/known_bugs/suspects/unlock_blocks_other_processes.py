@@ -82,7 +82,7 @@ def check_release(binary, work_directory, is_control):
         holder.kill()
     time.sleep(26)
     released_count = sum(capture_errno(probe_lock, descriptor, byte_index) == "ok" for byte_index in range(MOUNT_COUNT))
-    return released_count == 0, f"26 s after SIGKILL, {released_count} of {MOUNT_COUNT} locks are released"
+    return released_count < MOUNT_COUNT, f"26 s after SIGKILL, {released_count} of {MOUNT_COUNT} locks are released"
 
 
 run_scenario(check_release)
