@@ -73,3 +73,8 @@ In 5 s, for the 5,200 calls that were due, that machine made 412,000 context swi
 with 100 moves/s and a slow worker, the kernel's cache probably costs more than it saves. `off` was not run at this size.
 
 [A later analysis](refills.md) found that refills did not finish on a saturated machine. Before another run: bound the fills by their use, give each node a file system of its own size, and wait for the balancer.
+
+## The second run
+
+**Question.** With enough CPU on the client machines, and with the default options, what limits `farm` at 250,000 calls/s on 48 nodes with 900 million files,
+and what does a fault cost there? The first run could not say, because its client machines were saturated. A rehearsal with six servers and an eighth of the mounts first sizes the client machines.
