@@ -47,6 +47,7 @@ std::string get_operation_name(MethodId method) {
       {RenameRequest::kMethod, "rename"},
       {RemoveExpectedDirectoryRequest::kMethod, "rmdir"},
       {ReplaceExpectedDirectoryRequest::kMethod, "replace_directory"},
+      {ReplaceExpectedFileRequest::kMethod, "replace_file"},
       {ReadDirectoryRequest::kMethod, "readdir"},
       {GetDirectoryLayoutRequest::kMethod, "get_layout"},
       {OpenDirectoryRequest::kMethod, "opendir"},

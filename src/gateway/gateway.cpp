@@ -78,6 +78,12 @@ Task<Result<rpc::Empty>> Gateway::execute_request(ReplaceExpectedDirectoryReques
   co_return co_await forward_to_partition(std::move(request));
 }
 
+Task<Result<rpc::Empty>> Gateway::execute_request(ReplaceExpectedFileRequest request) {
+  CO_RETURN_IF_ERROR(check_name(request.source.name));
+  CO_RETURN_IF_ERROR(co_await check_acl_support());
+  co_return co_await forward_to_partition(std::move(request));
+}
+
 Task<Result<ReadDirectoryResponse>> Gateway::execute_request(ReadDirectoryRequest request) {
   CO_RETURN_IF_ERROR(check_common_fields(request));
   co_return co_await reader_.read_directory(std::move(request));
@@ -167,9 +173,10 @@ Task<Status> Gateway::check_acl_support() {
   if (router_.get_map().feature_version < kFeatureVersion5)
     CO_RETURN_IF_ERROR(co_await map_lease_.confirm_map());
   if (router_.get_map().feature_version >= kFeatureVersion5) co_return Status();
-  co_return make_error(ErrorCode::kNotSupported,
-                       "ACLs and loss marks need feature version {}, and the cluster has {}",
-                       kFeatureVersion5, router_.get_map().feature_version);
+  co_return make_error(
+      ErrorCode::kNotSupported,
+      "ACLs, loss marks and imports need feature version {}, and the cluster has {}",
+      kFeatureVersion5, router_.get_map().feature_version);
 }
 
 Task<> Gateway::refresh_attributes(Attributes& attributes) {

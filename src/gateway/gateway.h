@@ -37,6 +37,7 @@ class Gateway {
   Task<Result<rpc::Empty>> execute_request(RenameRequest request);
   Task<Result<rpc::Empty>> execute_request(RemoveExpectedDirectoryRequest request);
   Task<Result<rpc::Empty>> execute_request(ReplaceExpectedDirectoryRequest request);
+  Task<Result<rpc::Empty>> execute_request(ReplaceExpectedFileRequest request);
   Task<Result<ReadDirectoryResponse>> execute_request(ReadDirectoryRequest request);
   Task<Result<DirectoryLayout>> execute_request(GetDirectoryLayoutRequest request);
   Task<Result<Attributes>> execute_request(GetAttributesRequest request);

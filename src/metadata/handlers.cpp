@@ -103,6 +103,7 @@ void register_namespace_handlers(MetadataService& service) {
   service.register_handler(rename_entry);
   service.register_handler(remove_expected_directory);
   service.register_handler(replace_expected_directory);
+  service.register_handler(replace_expected_file);
   service.register_handler(set_attributes);
   service.register_handler(read_link_directory);
   service.register_handler(read_links);

@@ -26,7 +26,8 @@ std::optional<SpaceUse> get_largest_space_use(const Request& request) {
   if constexpr (kIsRequestAmong<Request, CreateRequest, LinkRequest, file::CommitWriteRequest,
                                 AllocateRequest, SetExtendedAttributeRequest>) {
     return SpaceUse::kNewData;
-  } else if constexpr (kIsRequestAmong<Request, RenameRequest, ReplaceExpectedDirectoryRequest>) {
+  } else if constexpr (kIsRequestAmong<Request, RenameRequest, ReplaceExpectedDirectoryRequest,
+                                       ReplaceExpectedFileRequest>) {
     return request.entry.name.size() > request.source.name.size() ? SpaceUse::kGrowth
                                                                   : SpaceUse::kRewrite;
   } else if constexpr (kIsRequestAmong<Request, PrepareRenameSourceRequest, SetAttributesRequest>) {

@@ -1,4 +1,4 @@
-// Changes that delete a directory only if its name still refers to it. Otherwise they fail with
+// Changes that delete an inode only if its name still refers to it. Otherwise they fail with
 // kAlreadyExists and have no effect.
 #pragma once
 
@@ -29,6 +29,22 @@ struct ReplaceExpectedDirectoryRequest {
   EntryName entry;
   EntryName source;
   InodeId expected_directory;
+  RequestCapabilities capabilities;
+};
+
+// The same for any other type, whose modification time must be unchanged too.
+// Requires feature version 5.
+struct ReplaceExpectedFileRequest {
+  static constexpr MethodId kMethod{329};
+  using Response = rpc::Empty;
+
+  RequestId id;
+  Credentials credentials;
+  // The destination.
+  EntryName entry;
+  EntryName source;
+  InodeId expected_file;
+  FileTime expected_modification_time;
   RequestCapabilities capabilities;
 };
 

@@ -1,5 +1,6 @@
 #include "transfer/file_importer.h"
 
+#include "protocol/conditional_operations.h"
 #include "transfer/attribute_copy.h"
 
 namespace reelfs::transfer {
@@ -17,9 +18,35 @@ EntryName make_temporary_entry(InodeId directory) {
   return {directory, fmt::format("{}{:016x}", kTemporaryNamePrefix, get_loop().generate_random())};
 }
 
+Status check_replaceable(const ImportedFile& file) {
+  if (!file.existing || file.replaces_newer_file ||
+      file.existing->modification_time <= get_modification_time(*file.source))
+    return {};
+  return make_error(ErrorCode::kAlreadyExists,
+                    "the file in the cluster is newer; --replace-newer replaces it");
+}
+
+// Replaces only the version of the file that check_replaceable has accepted.
+Task<Status> rename_copy(const ImportedFile& file, EntryName temporary) {
+  if (!file.existing || file.replaces_newer_file) {
+    co_return co_await file.session->rename_entry(
+        {}, temporary, file.entry, file.existing ? RenameMode::kReplace : RenameMode::kNoReplace);
+  }
+  const auto reply = co_await file.session->call(
+      ReplaceExpectedFileRequest{.entry = file.entry,
+                                 .source = std::move(temporary),
+                                 .expected_file = file.existing->inode,
+                                 .expected_modification_time = file.existing->modification_time});
+  if (has_error(reply, ErrorCode::kAlreadyExists)) {
+    co_return make_error(ErrorCode::kAlreadyExists,
+                         "the file in the cluster changed during the import, and is kept");
+  }
+  CO_RETURN_IF_ERROR(reply);
+  co_return Status();
+}
+
 Task<Status> publish_entry(const ImportedFile& file, EntryName temporary) {
-  const Status status = co_await file.session->rename_entry(
-      {}, temporary, file.entry, file.existing ? RenameMode::kReplace : RenameMode::kNoReplace);
+  const Status status = co_await rename_copy(file, temporary);
   if (!status) std::ignore = co_await file.session->remove_entry({}, temporary);
   co_return status;
 }
@@ -124,14 +151,6 @@ Task<Result<bool>> FileImporter::is_current(const ImportedFile& file) {
   if (!is_equal)
     context_.add_problem(file.path, "the content differs at the same size and time; copying again");
   co_return is_equal;
-}
-
-Status FileImporter::check_replaceable(const ImportedFile& file) const {
-  if (!file.existing || context_.options.replaces_newer_files ||
-      file.existing->modification_time <= get_modification_time(*file.source))
-    return {};
-  return make_error(ErrorCode::kAlreadyExists,
-                    "the file in the cluster is newer; --replace-newer replaces it");
 }
 
 Task<Result<InodeId>> FileImporter::copy_regular_file(const ImportedFile& file) {

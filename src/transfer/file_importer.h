@@ -16,8 +16,9 @@ struct ImportedFile {
   SharedSource source;
   std::string path;
   EntryName entry;
-  // What `entry` names now. It is not a directory.
+  // What `entry` named when it was listed. It is not a directory.
   std::optional<Attributes> existing;
+  bool replaces_newer_file = false;
 };
 
 // Imports everything but directories. A name appears only with its whole content and attributes.
@@ -40,7 +41,6 @@ class FileImporter {
   // Returns the inode that file.entry then names.
   Task<Result<InodeId>> update_or_copy(const ImportedFile& file);
   Task<Result<bool>> is_current(const ImportedFile& file);
-  [[nodiscard]] Status check_replaceable(const ImportedFile& file) const;
   Task<Result<InodeId>> copy_regular_file(const ImportedFile& file);
   Task<Status> copy_content(const ImportedFile& file, client::OpenFile& copy);
   Task<Result<bool>> has_equal_content(const ImportedFile& file, InodeId inode);

@@ -208,6 +208,7 @@ class TreeImporter {
   Task<Status> import_file(const Child& child, SharedSource source) {
     report_omissions(child.get_path(), *source);
     ImportedFile file{&choose_session(), std::move(source), child.get_path(), child.get_entry()};
+    file.replaces_newer_file = options_.replaces_newer_files;
     if (child.existing) file.existing = child.existing->attributes;
     if (child.existing && !file.existing) {
       CO_ASSIGN_OR_RETURN(file.existing, co_await file.session->lookup_entry({}, file.entry));

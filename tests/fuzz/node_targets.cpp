@@ -18,7 +18,8 @@ using ClientRequest = std::variant<
     KeepAliveRequest, CloseSessionRequest, ListNodesRequest, RenewLeaseRequest,
     AcknowledgeRecallsRequest, LeasedRequest<LookupRequest>, RemoveExpectedDirectoryRequest,
     ReplaceExpectedDirectoryRequest, GetClusterFeaturesRequest, LeasedRequest<GetAttributesRequest>,
-    LeasedRequest<ReadDirectoryRequest>, LocateDataRequest, UploadRequest>;
+    LeasedRequest<ReadDirectoryRequest>, LocateDataRequest, UploadRequest,
+    ReplaceExpectedFileRequest>;
 
 struct RequestScript {
   // Otherwise an administrator sends the requests, which the access checks do not filter.

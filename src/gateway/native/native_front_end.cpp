@@ -299,12 +299,14 @@ Task<Result<Response>> refuse_mutation(const ShardRouter& router, Gateway& gatew
 
 // The requests that read the content of a directory, or change one.
 template <typename Request>
-concept DirectoryRequest = requires(Request request) { get_operation(request).entry; } ||
-                           requires(Request request) { get_operation(request).directory; } ||
-                           std::is_same_v<Request, SetAttributesRequest> ||
-                           std::is_same_v<Request, GetExtendedAttributeRequest> ||
-                           std::is_same_v<Request, ListExtendedAttributesRequest> ||
-                           std::is_same_v<Request, SetExtendedAttributeRequest>;
+concept DirectoryRequest = requires(Request request) {
+  get_operation(request).entry;
+}
+|| requires(Request request) { get_operation(request).directory; }
+|| std::is_same_v<Request, SetAttributesRequest> ||
+    std::is_same_v<Request, GetExtendedAttributeRequest> ||
+    std::is_same_v<Request, ListExtendedAttributesRequest> ||
+    std::is_same_v<Request, SetExtendedAttributeRequest>;
 
 // The requests that can give access to the content of a file without an open token, except
 // OpenRequest, which open_exported_file checks.
@@ -490,19 +492,18 @@ void register_native_front_end(ShardRouter& router, Gateway& gateway) {
       PeerRole::kClient, [&router, &gateway](ListRevocationsRequest request, rpc::CallContext) {
         return list_revocations(router, gateway, request);
       });
-  register_requests<LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
-                    RemoveExpectedDirectoryRequest, ReplaceExpectedDirectoryRequest,
-                    ReadDirectoryRequest, GetDirectoryLayoutRequest, GetAttributesRequest,
-                    SetAttributesRequest, CheckAccessRequest, ReadSymlinkRequest,
-                    GetExtendedAttributeRequest, ListExtendedAttributesRequest,
-                    SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest,
-                    LocateDataRequest, UploadRequest, AllocateRequest, SeekRequest, SetLockRequest,
-                    TestLockRequest, CreateSessionRequest, KeepAliveRequest, CloseSessionRequest,
-                    AdoptSessionRequest, RenewLeaseRequest, AcknowledgeRecallsRequest,
-                    ReleaseLeaseRequest, LeasedRequest<LookupRequest>,
-                    LeasedRequest<GetAttributesRequest>, LeasedRequest<ReadDirectoryRequest>,
-                    GetParentRequest, FindDirectoryNameRequest, OpenDirectoryRequest>(router,
-                                                                                      gateway);
+  register_requests<
+      LookupRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
+      RemoveExpectedDirectoryRequest, ReplaceExpectedDirectoryRequest, ReadDirectoryRequest,
+      GetDirectoryLayoutRequest, GetAttributesRequest, SetAttributesRequest, CheckAccessRequest,
+      ReadSymlinkRequest, GetExtendedAttributeRequest, ListExtendedAttributesRequest,
+      SetExtendedAttributeRequest, OpenRequest, ReadRequest, WriteRequest, LocateDataRequest,
+      UploadRequest, AllocateRequest, SeekRequest, SetLockRequest, TestLockRequest,
+      CreateSessionRequest, KeepAliveRequest, CloseSessionRequest, AdoptSessionRequest,
+      RenewLeaseRequest, AcknowledgeRecallsRequest, ReleaseLeaseRequest,
+      LeasedRequest<LookupRequest>, LeasedRequest<GetAttributesRequest>,
+      LeasedRequest<ReadDirectoryRequest>, GetParentRequest, FindDirectoryNameRequest,
+      OpenDirectoryRequest, ReplaceExpectedFileRequest>(router, gateway);
 }
 
 }  // namespace reelfs::gateway

@@ -17,6 +17,8 @@ Task<Result<rpc::Empty>> remove_expected_directory(ShardLeader& leader,
                                                    RemoveExpectedDirectoryRequest request);
 Task<Result<rpc::Empty>> replace_expected_directory(ShardLeader& leader,
                                                     ReplaceExpectedDirectoryRequest request);
+Task<Result<rpc::Empty>> replace_expected_file(ShardLeader& leader,
+                                               ReplaceExpectedFileRequest request);
 // The response for a directory has has_partial_times set.
 Task<Result<Attributes>> set_attributes(ShardLeader& leader, SetAttributesRequest request);
 

@@ -129,7 +129,29 @@ Task<Result<rpc::Empty>> plan_expected_replacement(Planner& planner,
   co_return co_await plan_rename(planner, rename, destination);
 }
 
+Task<Result<rpc::Empty>> plan_file_replacement(Planner& planner,
+                                               const ReplaceExpectedFileRequest& request,
+                                               const ObservedEntry& destination) {
+  CO_RETURN_IF_ERROR(check_search_access(request.credentials, destination));
+  const std::optional<EntryTarget>& replaced = destination.state.target;
+  if (!replaced || replaced->inode != request.expected_file)
+    co_return make_error(ErrorCode::kAlreadyExists);
+  CO_ASSIGN_OR_RETURN(const InodeSnapshot file, co_await planner.read_target(*replaced));
+  // This refusal has no check of the time, which a file that is being written would never pass.
+  if (file.row.modification_time != request.expected_modification_time)
+    co_return make_error(ErrorCode::kAlreadyExists);
+  planner.get_plan().add_check(get_home_shard(replaced->inode),
+                               CheckModificationTime{replaced->inode, file.row.modification_time});
+  const RenameRequest rename{request.id, request.credentials, request.entry, request.source};
+  co_return co_await plan_rename(planner, rename, destination);
+}
+
 }  // namespace
+
+Task<Result<rpc::Empty>> replace_expected_file(ShardLeader& leader,
+                                               ReplaceExpectedFileRequest request) {
+  return run_entry_mutation(leader, std::move(request), plan_file_replacement);
+}
 
 Task<Result<rpc::Empty>> replace_expected_directory(ShardLeader& leader,
                                                     ReplaceExpectedDirectoryRequest request) {

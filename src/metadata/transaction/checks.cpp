@@ -21,6 +21,10 @@ struct CheckEvaluator {
     const Result<InodeRow> row = load_inode(view, check.inode);
     return (row.has_value() && !row->lost_range.is_empty()) == check.expected;
   }
+  bool operator()(const CheckModificationTime& check) const {
+    const Result<InodeRow> row = load_inode(view, check.inode);
+    return row.has_value() && row->modification_time == check.expected;
+  }
   bool operator()(const CheckEmptiness& check) const {
     const auto counters = view.get_row<PartitionCounters>(make_counters_key(check.directory));
     return counters && (counters->entry_count == 0) == check.expected;

@@ -19,6 +19,9 @@ struct ClaimCollector {
   void operator()(const SetEntry& step) const { add_entry_claims(kExclusive, step.entry); }
   void operator()(const CheckInode& step) const { add_claim(kShared, kInode, step.inode); }
   void operator()(const CheckLossMark& step) const { add_claim(kShared, kInode, step.inode); }
+  void operator()(const CheckModificationTime& step) const {
+    add_claim(kShared, kInode, step.inode);
+  }
   void operator()(const CheckParent& step) const { add_claim(kShared, kParent, step.directory); }
   void operator()(const AddToLinkCount& step) const { add_claim(kExclusive, kInode, step.inode); }
   void operator()(const RecordLink& step) const { add_claim(kExclusive, kInode, step.inode); }

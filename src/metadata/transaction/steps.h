@@ -65,6 +65,11 @@ struct CheckLossMark {
   InodeId inode;
   bool expected = false;
 };
+// From feature version 5.
+struct CheckModificationTime {
+  InodeId inode;
+  FileTime expected;
+};
 struct CheckEmptiness {
   InodeId directory;
   bool expected = true;
@@ -170,8 +175,9 @@ struct SetEntryCounts {
   uint64_t subdirectory_count = 0;
 };
 
-using Check = std::variant<CheckEntry, CheckInode, CheckParent, CheckEmptiness,
-                           CheckPartitionUnchanged, CheckMisplacedEntry, CheckLossMark>;
+using Check =
+    std::variant<CheckEntry, CheckInode, CheckParent, CheckEmptiness, CheckPartitionUnchanged,
+                 CheckMisplacedEntry, CheckLossMark, CheckModificationTime>;
 using Effect = std::variant<SetEntry, CreateInode, AddToLinkCount, SetParent, RemovePartition,
                             SetPartitionPermissions, SetDirectoryAttributes, MarkPartitionIdle,
                             SetIdleCounters, ShrinkPartition, AdoptPartition, ExtendLayout,

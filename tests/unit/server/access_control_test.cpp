@@ -16,7 +16,7 @@ TEST_F(AccessControlTest, EachRoleCanCallOnlyItsMethods) {
       361,                                     // Names of directories
       307,                                     // Listing capabilities
       310, 311, 312, 313, 314, 315, 316, 317,  // Attributes
-      318, 319,                                // Conditional deletions
+      318, 319, 329,                           // Conditional deletions
       320, 321, 322, 323, 324, 325, 326, 327,  // Content
       330, 331,                                // Locks
       340, 341, 342, 343, 344, 345, 348, 349,  // Sessions
@@ -125,6 +125,7 @@ TEST_F(AccessControlTest, NoRequestReachesAnInodeOutsideTheExport) {
               LinkRequest{id, {}, inside, inode}, LinkRequest{id, {}, outside, frame_},
               RemoveRequest{id, {}, outside}, RemoveExpectedDirectoryRequest{id, {}, outside},
               ReplaceExpectedDirectoryRequest{id, {}, inside, outside},
+              ReplaceExpectedFileRequest{id, {}, inside, outside},
               RenameRequest{id, {}, inside, outside}, RenameRequest{id, {}, outside, inside},
               ReadDirectoryRequest{{}, inode}, GetDirectoryLayoutRequest{inode},
               GetAttributesRequest{inode}, SetAttributesRequest{id, {}, inode},
@@ -237,6 +238,7 @@ TEST_F(AccessControlTest, EveryRequestForASnapshotInodeIsAnsweredAndChangesNothi
               LinkRequest{{}, {}, {inode, "new"}, frame_}, RemoveRequest{{}, {}, entry},
               RemoveExpectedDirectoryRequest{{}, {}, entry},
               ReplaceExpectedDirectoryRequest{{}, {}, live, entry},
+              ReplaceExpectedFileRequest{{}, {}, live, entry},
               RenameRequest{{}, {}, {show_, "new"}, entry},
               RenameRequest{{}, {}, {inode, "new"}, live},
               SetAttributesRequest{.inode = inode, .mode = 0700},
