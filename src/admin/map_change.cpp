@@ -81,7 +81,7 @@ Task<Status> wait_for_map_enforcement(ClusterConnection& connection, MapVersion 
     co_return make_error(
         ErrorCode::kUnavailable,
         "the change is stored, but most of the nodes {} have not confirmed it, and "
-        "may apply the previous exports until they reach the other nodes",
+        "may apply the previous settings until they reach the other nodes",
         fmt::join(shard.replicas, ", "));
   }
   if (std::ranges::any_of(connection.get_map().nodes, [&](const NodeInfo& node) {

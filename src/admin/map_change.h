@@ -10,8 +10,8 @@ inline constexpr Duration kMapChangeTimeout = 10s;
 
 // Returns when `connection` and every node that answers have `version` of the map.
 Task<Status> wait_for_map_distribution(ClusterConnection& connection, MapVersion version);
-// The same, and no other node applies the exports of an older map afterwards. Fails with
-// kUnavailable if a majority of some shard lacks `version`. See server::MapConfirmer.
+// The same, and no other node applies the exports or the retention of an older map afterwards.
+// Fails with kUnavailable if a majority of some shard lacks `version`. See server::MapConfirmer.
 Task<Status> wait_for_map_enforcement(ClusterConnection& connection, MapVersion version);
 
 // Returns when `connection` has every change of the map that was acknowledged before this call.

@@ -5,9 +5,11 @@
 #include <set>
 
 #include "admin/gateway_caller.h"
+#include "admin/map_change.h"
 #include "admin/path_resolver.h"
 #include "admin/row_scan.h"
 #include "admin/tree_path.h"
+#include "controller/requests.h"
 #include "metadata/trash/messages.h"
 #include "protocol/inode_operations.h"
 #include "runtime/backoff.h"
@@ -258,6 +260,14 @@ Status check_trash_support(const ClusterMap& map) {
   if (map.feature_version >= kFeatureVersion5) return {};
   return make_error(ErrorCode::kNotSupported,
                     "the trash needs feature version 5; finish the upgrade");
+}
+
+Task<Status> change_trash_retention(ClusterConnection& connection, Duration retention) {
+  CO_RETURN_IF_ERROR(check_trash_support(connection.get_map()));
+  CO_ASSIGN_OR_RETURN(
+      const MapVersion version,
+      co_await send_command(connection, controller::SetTrashRetentionRequest{retention}));
+  co_return co_await wait_for_map_enforcement(connection, version);
 }
 
 Task<Result<UndeleteReport>> undelete_tree(ClusterConnection& connection, UndeleteOptions options) {

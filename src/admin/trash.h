@@ -29,6 +29,9 @@ struct UndeleteReport {
 
 Status check_trash_support(const ClusterMap& map);
 
+// After a success, no shard deletes a file by the previous retention.
+Task<Status> change_trash_retention(ClusterConnection& connection, Duration retention);
+
 // Restores the last removed file of each path at or below options.path, and the directories that it
 // needs. An entry whose name is in use gets the suffix ".undeleted-INODE".
 Task<Result<UndeleteReport>> undelete_tree(ClusterConnection& connection, UndeleteOptions options);

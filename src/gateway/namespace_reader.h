@@ -6,11 +6,11 @@
 #include <vector>
 
 #include "gateway/access/confined_request.h"
-#include "gateway/access/map_lease.h"
 #include "gateway/lease/lease_broker.h"
 #include "metadata/directory_router.h"
 #include "protocol/inode_operations.h"
 #include "runtime/read_coalescer.h"
+#include "topology/map_lease.h"
 
 namespace reelfs::gateway {
 

@@ -7,6 +7,7 @@
 #include "metadata/inode_allocator.h"
 #include "metadata/options.h"
 #include "metadata/transaction/ancestor_validator.h"
+#include "topology/map_lease.h"
 
 namespace reelfs::metadata {
 
@@ -22,6 +23,8 @@ struct LaneResources {
   ParentCache parent_cache;
   AncestorValidator ancestor_validator{router};
   InodeRanges remote_inode_ranges;
+  // Must be valid when the retention of the trash permits a deletion.
+  MapLease map_lease{router};
 };
 
 }  // namespace reelfs::metadata

@@ -54,7 +54,7 @@ Compound::Compound(LaneServices& services, ExportViewCache::Peer& peer, Connecti
 }
 
 Task<Result<std::string>> Compound::execute_operations() {
-  if (gateway::MapLease& lease = services_.gateway.get_map_lease(); !lease.check_validity())
+  if (MapLease& lease = services_.gateway.get_map_lease(); !lease.check_validity())
     CO_RETURN_IF_ERROR(co_await retry_transient_errors([&] { return lease.ensure_validity(); }));
   exports_ = services_.export_views.refresh_view(get_map(), peer_);
   exports_version_ = get_map().version;

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "controller/requests.h"
-#include "gateway/access/map_lease.h"
 #include "runtime/wait_for_all.h"
+#include "topology/map_lease.h"
 
 namespace reelfs::server {
 namespace {
@@ -36,8 +36,8 @@ MapConfirmer::MapConfirmer(ShardRouter& router, MapInstaller install_map)
     : router_(router),
       install_map_(std::move(install_map)),
       confirmations_([this](std::monostate) { return confirm_map(); }) {
-  router_.get_endpoint().register_handler<gateway::ConfirmMapRequest>(
-      PeerRole::kNode, [this](gateway::ConfirmMapRequest request, rpc::CallContext) {
+  router_.get_endpoint().register_handler<ConfirmMapRequest>(
+      PeerRole::kNode, [this](ConfirmMapRequest request, rpc::CallContext) {
         return confirm_unless_recent(request.maximum_age);
       });
 }

@@ -9,7 +9,7 @@
 
 namespace reelfs::server {
 
-// Answers gateway::ConfirmMapRequest on lane 0, without depending on the controller.
+// Answers ConfirmMapRequest on lane 0, without depending on the controller.
 //
 // A command that changes the exports succeeds only when a majority of every shard has the new map.
 // A node therefore has that map after it has asked a majority of any one shard.

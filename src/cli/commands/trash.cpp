@@ -3,10 +3,8 @@
 #include <charconv>
 
 #include "admin/display_text.h"
-#include "admin/map_change.h"
 #include "cli/admin_client.h"
 #include "cli/commands/commands.h"
-#include "controller/requests.h"
 
 namespace reelfs::cli {
 namespace {
@@ -37,10 +35,7 @@ Status set_trash_retention(const TrashArguments& arguments) {
   ASSIGN_OR_RETURN(const Duration retention,
                    parse_trash_duration("--retention", arguments.duration));
   ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments.config_path));
-  admin::ClusterConnection& connection = client->get_connection();
-  RETURN_IF_ERROR(admin::check_trash_support(connection.get_map()));
-  return client->run_task(
-      admin::change_cluster_map(connection, controller::SetTrashRetentionRequest{retention}));
+  return client->run_task(admin::change_trash_retention(client->get_connection(), retention));
 }
 
 void print_undelete_exception(const std::string& path, const Result<std::string>& name) {

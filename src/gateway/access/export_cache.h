@@ -7,8 +7,8 @@
 #include <memory>
 
 #include "gateway/access/authorization.h"
-#include "gateway/access/map_lease.h"
 #include "gateway/lease/lease_broker.h"
+#include "topology/map_lease.h"
 
 namespace reelfs::gateway {
 

@@ -1,6 +1,7 @@
 #include "metadata/operations/entry_rules.h"
 
 #include "metadata/directory_router.h"
+#include "metadata/lane_resources.h"
 #include "protocol/limit_error.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
@@ -74,7 +75,12 @@ Task<Status> plan_link_removal(Planner& planner, const Credentials& credentials,
   Plan& plan = planner.get_plan();
   const EntryTarget& target = entry.state.target.value();
   std::optional<trash::Removal> removal;
-  if (planner.get_leader().get_router().get_map().trash_retention > Duration()) {
+  const auto has_trash = [&router = planner.get_leader().get_router()] {
+    return router.get_map().trash_retention > Duration();
+  };
+  if (!has_trash())
+    CO_RETURN_IF_ERROR(co_await planner.get_leader().get_lane().map_lease.ensure_validity());
+  if (has_trash()) {
     removal = {entry.name.directory, entry.name.name, credentials.user,
                entry.state.directory_permissions};
     removal->directory_permissions.acls.default_acl.clear();

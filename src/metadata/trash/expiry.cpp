@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "metadata/lane_resources.h"
 #include "metadata/orphan_row.h"
 #include "metadata/trash/rows.h"
 #include "runtime/test_hooks.h"
@@ -16,7 +17,7 @@ constexpr size_t kExpiredRowsPerCommit = 128;
 
 class TrashExpirer {
  public:
-  TrashExpirer(LeaderContext& leader, EffectObserver& observer)
+  TrashExpirer(ShardLeader& leader, EffectObserver& observer)
       : leader_(leader), leadership_(leader.get_leadership()), observer_(observer) {}
 
   Task<Status> run_round() {
@@ -56,7 +57,10 @@ class TrashExpirer {
 
   // A row has the clock of the tick before its removal, so `clock` omits the current tick.
   Task<Status> expire_old_rows(Duration clock) {
-    return expire_rows(first_sequence_, [this, clock](const TrashRow& entry) {
+    MapLease& map_lease = leader_.get_lane().map_lease;
+    CO_RETURN_IF_ERROR(co_await map_lease.ensure_validity());
+    co_return co_await expire_rows(first_sequence_, [&](const TrashRow& entry) {
+      if (!map_lease.check_validity()) return Verdict::kStop;
       const bool is_old = get_retention() == Duration() || entry.clock <= clock - get_retention();
       return is_old || is_bug_planted("trash.expiry_ignores_clock") ? Verdict::kExpire
                                                                     : Verdict::kStop;
@@ -149,7 +153,7 @@ class TrashExpirer {
     co_return Status();
   }
 
-  LeaderContext& leader_;
+  ShardLeader& leader_;
   storage::Leadership& leadership_;
   EffectObserver& observer_;
   TimePoint tick_time_ = get_loop().get_time();
@@ -163,7 +167,7 @@ class TrashExpirer {
 
 }  // namespace
 
-Task<> run_expiry(LeaderContext& leader, EffectObserver& observer) {
+Task<> run_expiry(ShardLeader& leader, EffectObserver& observer) {
   TrashExpirer expirer(leader, observer);
   while (true) {
     if (const Status status = co_await expirer.run_round(); !status)

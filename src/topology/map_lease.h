@@ -5,7 +5,7 @@
 #include "runtime/read_coalescer.h"
 #include "topology/shard_router.h"
 
-namespace reelfs::gateway {
+namespace reelfs {
 
 // Sent only between the lanes of one node. Succeeds when every lane has a map that was confirmed at
 // most `maximum_age` before the request, and returns the actual age.
@@ -43,4 +43,4 @@ class MapLease {
   TaskScope initial_confirmation_;
 };
 
-}  // namespace reelfs::gateway
+}  // namespace reelfs

@@ -1,8 +1,8 @@
-#include "gateway/access/map_lease.h"
+#include "topology/map_lease.h"
 
 #include <algorithm>
 
-namespace reelfs::gateway {
+namespace reelfs {
 namespace {
 
 constexpr Duration kMapRenewalAge = kMapLeaseDuration / 2;
@@ -51,4 +51,4 @@ Task<Status> MapLease::request_confirmation(Duration maximum_age) {
   co_return Status();
 }
 
-}  // namespace reelfs::gateway
+}  // namespace reelfs
