@@ -145,21 +145,23 @@ Task<> LookupHistory::begin_retry(pid_t thread_id, std::string name) {
   obtain_thread(thread_id).retry = Retry{std::move(name), std::move(call)};
 }
 
-Task<> LookupHistory::begin_create_retry(pid_t thread_id, KernelName name, Attributes attributes,
+Task<> LookupHistory::begin_create_retry(pid_t thread_id, KernelName name, ConflictingEntry entry,
                                          KernelTime end_time) {
   co_await begin_retry(thread_id, "");
   Retry& retry = *obtain_thread(thread_id).retry;
-  if (retry.system_call.is_decoded())
-    retry.conflict = std::make_unique<CreateConflict>(std::move(name), attributes, end_time);
+  if (retry.system_call.is_decoded()) {
+    retry.conflict = std::make_unique<CreateConflict>(std::move(name), std::move(entry.attributes),
+                                                      entry.observation, end_time);
+  }
 }
 
-std::optional<Attributes> LookupHistory::find_create_conflict(pid_t thread_id,
-                                                              const KernelName& name) {
+std::optional<ConflictingEntry> LookupHistory::find_create_conflict(pid_t thread_id,
+                                                                    const KernelName& name) {
   const std::optional<Retry>& retry = obtain_thread(thread_id).retry;
   if (!retry || !retry->conflict || retry->conflict->name != name ||
       read_kernel_time() >= retry->conflict->end_time)
     return std::nullopt;
-  return retry->conflict->attributes;
+  return ConflictingEntry{retry->conflict->attributes, retry->conflict->observation};
 }
 
 // The kernel checks the parent for the rights to search and to write.

@@ -24,7 +24,8 @@ void RecentLookups::transfer_state(auto& archive) {
 }
 
 void LookupHistory::CreateConflict::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive, (name, attributes, end_time, start_node, start_getattr_count));
+  REELFS_TRANSFER_MEMBERS(
+      archive, (name, attributes, observation, end_time, start_node, start_getattr_count));
 }
 
 void LookupHistory::Retry::transfer_state(auto& archive) {
@@ -33,8 +34,11 @@ void LookupHistory::Retry::transfer_state(auto& archive) {
 
 void LookupHistory::ThreadState::transfer_state(auto& archive) {
   REELFS_TRANSFER_MEMBERS(
-      archive, (lookups, missing_name, retry, system_call, rename_call, has_directory_lookup,
-                last_request_time, continues_call, checked_directory, consecutive_name_count));
+      archive,
+      (lookups, missing_name, retry, system_call, rename_call, has_directory_lookup,
+       last_request_time, continues_call, checked_directory, has_assumed_miss, has_stale_reply,
+       consecutive_name_count),
+      create_getattr_node);
 }
 
 void LookupHistory::transfer_state(auto& archive) {
