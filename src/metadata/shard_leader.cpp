@@ -52,7 +52,7 @@ Task<Status> ShardLeader::recover_state() {
   sessions_->start_expiry();
   spawn_task(partitions_->monitor_idle_partitions());
   spawn_restarting_task("usage report", [this] { return usage_->reporter.run_rounds(); });
-  spawn_task(trash::run_expiry(*this, *this));
+  spawn_task(trash::run_expiry(*this, *this, lane_.map_lease));
   co_return {};
 }
 

@@ -2,7 +2,6 @@
 
 #include <functional>
 
-#include "metadata/lane_resources.h"
 #include "metadata/orphan_row.h"
 #include "metadata/trash/rows.h"
 #include "runtime/test_hooks.h"
@@ -17,8 +16,11 @@ constexpr size_t kExpiredRowsPerCommit = 128;
 
 class TrashExpirer {
  public:
-  TrashExpirer(ShardLeader& leader, EffectObserver& observer)
-      : leader_(leader), leadership_(leader.get_leadership()), observer_(observer) {}
+  TrashExpirer(LeaderContext& leader, EffectObserver& observer, MapLease& map_lease)
+      : leader_(leader),
+        leadership_(leader.get_leadership()),
+        observer_(observer),
+        map_lease_(map_lease) {}
 
   Task<Status> run_round() {
     CO_ASSIGN_OR_RETURN(const TrashState state, co_await read_state());
@@ -57,10 +59,9 @@ class TrashExpirer {
 
   // A row has the clock of the tick before its removal, so `clock` omits the current tick.
   Task<Status> expire_old_rows(Duration clock) {
-    MapLease& map_lease = leader_.get_lane().map_lease;
-    CO_RETURN_IF_ERROR(co_await map_lease.ensure_validity());
+    CO_RETURN_IF_ERROR(co_await map_lease_.ensure_validity());
     co_return co_await expire_rows(first_sequence_, [&](const TrashRow& entry) {
-      if (!map_lease.check_validity()) return Verdict::kStop;
+      if (!map_lease_.check_validity()) return Verdict::kStop;
       const bool is_old = get_retention() == Duration() || entry.clock <= clock - get_retention();
       return is_old || is_bug_planted("trash.expiry_ignores_clock") ? Verdict::kExpire
                                                                     : Verdict::kStop;
@@ -153,9 +154,10 @@ class TrashExpirer {
     co_return Status();
   }
 
-  ShardLeader& leader_;
+  LeaderContext& leader_;
   storage::Leadership& leadership_;
   EffectObserver& observer_;
+  MapLease& map_lease_;
   TimePoint tick_time_ = get_loop().get_time();
   // Scans start here, so that they do not visit the tombstones of expired rows.
   TrashSequence first_sequence_;
@@ -167,8 +169,8 @@ class TrashExpirer {
 
 }  // namespace
 
-Task<> run_expiry(ShardLeader& leader, EffectObserver& observer) {
-  TrashExpirer expirer(leader, observer);
+Task<> run_expiry(LeaderContext& leader, EffectObserver& observer, MapLease& map_lease) {
+  TrashExpirer expirer(leader, observer, map_lease);
   while (true) {
     if (const Status status = co_await expirer.run_round(); !status)
       record_coverage("trash.expiry_repeated");

@@ -1,11 +1,12 @@
 #pragma once
 
-#include "metadata/shard_leader.h"
+#include "metadata/leader_context.h"
 #include "metadata/transaction/effects.h"
+#include "topology/map_lease.h"
 
 namespace reelfs::metadata::trash {
 
 // Advances the clock of the trash, and makes its expired files orphans. Runs for the whole term.
-Task<> run_expiry(ShardLeader& leader, EffectObserver& observer);
+Task<> run_expiry(LeaderContext& leader, EffectObserver& observer, MapLease& map_lease);
 
 }  // namespace reelfs::metadata::trash
