@@ -10,7 +10,7 @@ from typing import Iterator, NamedTuple, Optional
 ROOT, EXPORT, SEQUENCE, SHOT = range(4)
 BUGS = ("move_skips_recall", "reader_ignores_coordinator", "keeps_overtaken_grant",
         "entries_outlast_key", "ignores_expiry", "fence_skips_wait", "search_outlasts_key",
-        "trusts_own_clock")
+        "trusts_own_clock", "pointer_outlasts_key", "pointer_skips_confirmation")
 
 
 class Move(NamedTuple):
@@ -22,6 +22,15 @@ class Move(NamedTuple):
 class Search(NamedTuple):
     path: tuple[int, ...]
     has_current_table: bool = True
+
+
+class Pointer(NamedTuple):
+    """A parent pointer that the gateway has read for another request."""
+    directory: int
+    parent: int
+    was_in_export: bool
+    has_current_table: bool
+    is_confirmed: bool = False
 
 
 class State(NamedTuple):
@@ -40,6 +49,7 @@ class State(NamedTuple):
     is_expiry_hidden: bool = False
     entries: frozenset[int] = frozenset()
     search: Optional[Search] = None
+    pointer: Optional[Pointer] = None
     is_violated: bool = False
 
 
@@ -78,7 +88,8 @@ def step_leases(state: State, bug: str) -> Iterator[State]:
         granted = state._replace(has_grant_message=False, holds_key=True)
         yield granted if bug == "entries_outlast_key" else granted._replace(
             entries=frozenset(),
-            search=state.search._replace(has_current_table=False) if state.search else None)
+            search=state.search._replace(has_current_table=False) if state.search else None,
+            pointer=state.pointer._replace(has_current_table=False) if state.pointer else None)
     # A recall, an eviction, an expiry and a fence.
     yield state._replace(
         is_granted=False, holds_key=False,
@@ -89,7 +100,9 @@ def step_leases(state: State, bug: str) -> Iterator[State]:
         yield state._replace(is_confirmation_recent=False, is_expiry_hidden=True)
     yield state._replace(is_fenced=True)
     if not state.is_fenced:
-        yield state._replace(is_confirmation_recent=True, is_expiry_hidden=False)
+        yield state._replace(
+            is_confirmation_recent=True, is_expiry_hidden=False,
+            pointer=state.pointer._replace(is_confirmed=True) if state.pointer else None)
         return
     if not state.is_confirmation_recent or bug == "fence_skips_wait":
         yield state._replace(is_granted=False)
@@ -107,7 +120,7 @@ def step_search(state: State, bug: str) -> Iterator[State]:
         yield state._replace(is_violated=True)
     search = state.search
     if not search:
-        for directory in (SEQUENCE, SHOT) if state.holds_key else ():
+        for directory in (SEQUENCE, SHOT) if state.holds_key and not state.pointer else ():
             yield state._replace(search=Search((directory,)))
         return
     yield state._replace(search=None)
@@ -121,6 +134,24 @@ def step_search(state: State, bug: str) -> Iterator[State]:
         yield state._replace(search=search._replace(path=search.path + (state.parents[last],)))
 
 
+def step_pointer(state: State, bug: str) -> Iterator[State]:
+    pointer = state.pointer
+    if not pointer:
+        # A search and a pointer interact only through the entries.
+        for directory in () if state.search else (SEQUENCE, SHOT):
+            if all(move.directory != directory or not move.is_validated for move in state.moves):
+                yield state._replace(pointer=Pointer(
+                    directory, state.parents[directory], EXPORT in list_ancestors(state, directory),
+                    state.holds_key))
+        return
+    yield state._replace(pointer=None)
+    if (state.holds_key and (pointer.parent == EXPORT or pointer.parent in state.entries)
+            and (pointer.has_current_table or bug == "pointer_outlasts_key")
+            and (pointer.is_confirmed or bug == "pointer_skips_confirmation")):
+        yield state._replace(pointer=None, entries=state.entries | {pointer.directory},
+                             is_violated=not pointer.was_in_export)
+
+
 def explore_states(bug: str) -> tuple[int, bool]:
     """Returns the number of visited states, and whether one violates the invariant."""
     pending = [State()]
@@ -128,7 +159,7 @@ def explore_states(bug: str) -> tuple[int, bool]:
     for state in pending:
         if state.is_violated:
             return len(visited), True
-        for step in (step_moves, step_leases, step_search):
+        for step in (step_moves, step_leases, step_search, step_pointer):
             successors = set(step(state, bug)) - visited
             visited |= successors
             pending.extend(successors)

@@ -24,8 +24,8 @@ constexpr uint32_t kMissSeriesLength = 3;
 // The members of a collection that the session has not listed are fetched once it has missed one in
 // this many.
 constexpr size_t kMaximumMembersPerMiss = 8;
+// In think time.
 constexpr Duration kMissSeriesWindow = 1s;
-constexpr Duration kFetchWaitTimeout = 20ms;
 
 template <typename Value>
 Task<> discard_prefetch_result(Task<Value> read) {
@@ -127,7 +127,8 @@ Task<bool> DirectoryPrefetcher::wait_for_fetch(InodeId directory) {
 }
 
 uint32_t DirectoryPrefetcher::count_miss(InodeId directory, MissKind kind) {
-  if (const TimePoint now = get_loop().get_time(); now >= miss_counts_expiry_) {
+  const TimePoint now = throttle_.get_think_time(get_loop().get_time());
+  if (now >= miss_counts_expiry_) {
     miss_counts_.clear();
     queued_collections_.clear();
     miss_counts_expiry_ = now + kMissSeriesWindow;
@@ -150,7 +151,7 @@ bool DirectoryPrefetcher::try_start_fetch(Target target) {
     pending_collections_.clear();
   }
   attempted_directories_.insert(directory);
-  fetches_[directory].wait_deadline = now + kFetchWaitTimeout;
+  fetches_[directory].wait_deadline = now + throttle_.get_fetch_timeout();
   tasks_.spawn_task(fetch_directory(std::move(target)));
   return true;
 }

@@ -26,11 +26,6 @@ class DirectoryPrefetcher {
   DirectoryPrefetcher(MetadataCache& cache, PrefetchThrottle& throttle)
       : cache_(cache), throttle_(throttle) {}
 
-  // The session has waited for a miss from `start_time` until now.
-  void record_wait(TimePoint start_time) {
-    throttle_.record_wait(start_time, get_loop().get_time());
-  }
-
   // The cluster has answered `request`. `type` is absent if the name does not exist.
   void record_lookup_miss(const LookupRequest& request, std::optional<FileType> type);
   // The cache lacks the first page of `request.directory`.

@@ -17,7 +17,6 @@ constexpr size_t kMaximumFileCountOfUnusedDirectory = 8;
 // Like a congestion window, the read-ahead doubles while it is used.
 constexpr int kCreditsPerOpenMiss = 64;
 constexpr int kCreditsPerUsedCredit = 2;
-constexpr Duration kFileFetchWaitTimeout = 20ms;
 
 // Ignores version numbers, so that of libz.so.1.2 is "so".
 std::string_view find_extension(std::string_view name) {
@@ -147,8 +146,8 @@ void FilePrefetcher::start_queued_fetches() {
     burst_.credits -= cost;
     unused_cost_ += cost;
     ++running_count_;
-    const auto fetch = fetches_[file] = std::make_shared<Fetch>(
-        Fetch{.cost = cost, .wait_deadline = get_loop().get_time() + kFileFetchWaitTimeout});
+    const auto fetch = fetches_[file] = std::make_shared<Fetch>(Fetch{
+        .cost = cost, .wait_deadline = get_loop().get_time() + throttle_.get_fetch_timeout()});
     // The capability table may have dropped it.
     client_.get_capabilities().record_capabilities(attributes);
     tasks_.spawn_task(fetch_file(

@@ -38,14 +38,21 @@ MetadataCache::MetadataCache(Client& client, Route& route)
           std::bind_front(&MetadataCache::handle_recalls, this)) {}
 
 template <typename Request>
+Task<Result<typename Request::Response>> MetadataCache::call_cluster(Request request) {
+  const TimePoint start_time = get_loop().get_time();
+  Result<typename Request::Response> response = co_await client_.call(route_, std::move(request));
+  prefetch_throttle_.record_wait(start_time, get_loop().get_time());
+  co_return response;
+}
+
+template <typename Request>
 Task<Result<LeasedResponse<typename Request::Response>>> MetadataCache::call_with_lease(
     Request request, LeaseOptions options, RefusalSubject subject) {
   reservation_.set_size(values_.get_byte_count());
   if (client_.get_metadata_budget().is_exhausted()) lease_.erase_all_values();
   const LeaseHolder holder = lease_.get_holder();
-  CO_ASSIGN_OR_RETURN(
-      auto response,
-      co_await client_.call(route_, LeasedRequest<Request>{holder, std::move(request), options}));
+  CO_ASSIGN_OR_RETURN(auto response, co_await call_cluster(LeasedRequest<Request>{
+                                         holder, std::move(request), options}));
   if (response.grant && !lease_.is_grant_current(holder, *response.grant)) response.grant.reset();
   if (response.is_refused) {
     record_refusal(subject);
@@ -54,7 +61,7 @@ Task<Result<LeasedResponse<typename Request::Response>>> MetadataCache::call_wit
 }
 
 Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, LookupDetail detail) {
-  if (!co_await lease_.acquire_lease()) co_return co_await client_.call(route_, std::move(request));
+  if (!co_await lease_.acquire_lease()) co_return co_await call_cluster(std::move(request));
   const EntryName& name = request.entry;
   const LeaseScope scope = get_directory_scope(detail);
   std::optional<CachedLookup> cached = values_.find_lookup(name, scope);
@@ -66,13 +73,13 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
   }
   const RefusalSubject subject{name.directory, ReadKind::kEntries};
   if (!cached && is_refused(subject) && client_.get_router().is_busy()) {
-    Result<Attributes> reply = co_await client_.call(route_, request);
+    Result<Attributes> reply = co_await call_cluster(request);
     // A subdirectory's name has a key of its own.
     if (reply && reply->type == FileType::kDirectory) refusals_.erase(subject);
     co_return reply;
   }
   if (!cached && client_.get_router().try_claim_output_lookup(name.directory)) {
-    Result<Attributes> reply = co_await client_.call(route_, request);
+    Result<Attributes> reply = co_await call_cluster(request);
     // A subdirectory is part of later path walks, so its name is leased below.
     if (!reply || reply->type != FileType::kDirectory || !lease_.use_lease()) co_return reply;
   }
@@ -96,9 +103,7 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
   const LeaseOptions options{scope, recent_reads_.contains({name.directory, name_hash}),
                              should_force_path("lease.request_absence_key")};
   const LeaseEpoch epoch = lease_.get_holder().epoch;
-  const TimePoint start_time = get_loop().get_time();
   CO_ASSIGN_OR_RETURN(auto response, co_await call_with_lease(request, options, subject));
-  directory_prefetcher_.record_wait(start_time);
   const std::optional<Attributes>& found = response.read_response;
   store_lookup(name, scope, response);
   if (!response.grant && !found && !response.is_refused) record_read(name.directory, name_hash);
@@ -111,7 +116,7 @@ Task<Result<Attributes>> MetadataCache::lookup_entry(LookupRequest request, Look
   if (found && found->type == FileType::kDirectory && scope == LeaseScope::kPath &&
       (!co_await lease_.acquire_lease() || lease_.get_holder().epoch != epoch)) {
     record_coverage("lease.ended_during_lookup");
-    co_return co_await client_.call(route_, std::move(request));
+    co_return co_await call_cluster(std::move(request));
   }
   co_return take_read_response(response);
 }
@@ -167,7 +172,7 @@ Task<Result<Attributes>> MetadataCache::read_attributes(InodeId inode, LeaseScop
   // A directory's permissions are granted while its content is refused.
   if (!has_lease ||
       (directory_scope == LeaseScope::kContent && is_refused({inode, ReadKind::kAttributes})))
-    co_return co_await client_.call(route_, GetAttributesRequest{inode});
+    co_return co_await call_cluster(GetAttributesRequest{inode});
   CO_ASSIGN_OR_RETURN(auto response,
                       co_await call_with_lease(GetAttributesRequest{inode}, {directory_scope},
                                                {inode, ReadKind::kAttributes}));
@@ -200,7 +205,7 @@ Task<Result<rpc::Empty>> MetadataCache::check_access(CheckAccessRequest request)
   // Only the cluster knows whether the export is read-only.
   if ((request.access_mask & kAccessWrite) == 0)
     cached = co_await revalidate_inode(request.inode, LeaseScope::kPath);
-  if (cached == nullptr) co_return co_await client_.call(route_, std::move(request));
+  if (cached == nullptr) co_return co_await call_cluster(std::move(request));
   CO_RETURN_IF_ERROR(
       check_inode_access(request.credentials, cached->attributes, request.access_mask));
   co_return rpc::Empty();
@@ -211,7 +216,7 @@ Task<Result<std::string>> MetadataCache::read_symlink(InodeId inode) {
   if (cached != nullptr && cached->attributes.type == FileType::kSymlink && cached->content) {
     co_return std::string(cached->content->get_view());
   }
-  Result<std::string> target = co_await client_.call(route_, ReadSymlinkRequest{inode});
+  Result<std::string> target = co_await call_cluster(ReadSymlinkRequest{inode});
   // A target never changes, so it is right whenever it was read.
   if (target) values_.store_content(inode, Bytes::copy_from(*target), std::nullopt);
   co_return target;
@@ -219,7 +224,7 @@ Task<Result<std::string>> MetadataCache::read_symlink(InodeId inode) {
 
 Task<Result<OpenResponse>> MetadataCache::open_file(OpenRequest request, bool may_use_token) {
   if ((request.access_mask & kAccessWrite) != 0)
-    co_return co_await client_.call(route_, std::move(request));
+    co_return co_await call_cluster(std::move(request));
   const InodeId inode = request.inode;
   co_await file_prefetcher_.wait_for_fetch(inode);
   const CachedInode* cached = co_await revalidate_inode(inode, LeaseScope::kContent);
@@ -244,7 +249,7 @@ Task<Result<OpenResponse>> MetadataCache::open_file(OpenRequest request, bool ma
 
 Task<Result<OpenResponse>> MetadataCache::open_and_store_file(OpenRequest request) {
   const InodeId inode = request.inode;
-  CO_ASSIGN_OR_RETURN(OpenResponse reply, co_await client_.call(route_, std::move(request)));
+  CO_ASSIGN_OR_RETURN(OpenResponse reply, co_await call_cluster(std::move(request)));
   const CachedInode* cached = values_.find_inode(inode, LeaseScope::kContent);
   reservation_.set_size(values_.get_byte_count());
   if (cached != nullptr && reply.attributes.type == FileType::kRegular &&
@@ -255,9 +260,13 @@ Task<Result<OpenResponse>> MetadataCache::open_and_store_file(OpenRequest reques
   co_return reply;
 }
 
+Task<Result<OpenDirectoryResponse>> MetadataCache::open_directory(OpenDirectoryRequest request) {
+  return call_cluster(std::move(request));
+}
+
 Task<Result<ReadDirectoryResponse>> MetadataCache::read_directory(ReadDirectoryRequest request) {
   if (request.listing_capability != Capability() || request.returns_replaced_targets)
-    co_return co_await client_.call(route_, std::move(request));
+    co_return co_await call_cluster(std::move(request));
   if (!request.with_attributes) {
     auto& [user, group, groups] = request.credentials;
     co_return co_await page_reads_.read_value(
@@ -265,7 +274,7 @@ Task<Result<ReadDirectoryResponse>> MetadataCache::read_directory(ReadDirectoryR
   }
   const bool was_refused = is_refused({request.directory, ReadKind::kEntries});
   if (!co_await lease_.acquire_lease() || was_refused)
-    co_return co_await client_.call(route_, std::move(request));
+    co_return co_await call_cluster(std::move(request));
   co_return co_await read_and_store_page(std::move(request));
 }
 
@@ -274,7 +283,7 @@ Task<Result<ReadDirectoryResponse>> MetadataCache::read_names(PageKey key) {
   auto& [directory, cookie, entry_limit, user, group, groups] = key;
   ReadDirectoryRequest request{{user, group, std::move(groups)}, directory, cookie, entry_limit};
   const bool was_refused = is_refused({directory, ReadKind::kEntries});
-  if (!co_await lease_.acquire_lease()) co_return co_await client_.call(route_, std::move(request));
+  if (!co_await lease_.acquire_lease()) co_return co_await call_cluster(std::move(request));
   if (request.cookie == DirectoryCookie() && values_.find_page(request) == nullptr) {
     directory_prefetcher_.record_listing_miss(request);
     co_await directory_prefetcher_.wait_for_fetch(request.directory);
@@ -290,7 +299,7 @@ Task<Result<ReadDirectoryResponse>> MetadataCache::read_names(PageKey key) {
                               record_read(request.directory, request.cookie.value))) {
     page = co_await read_and_store_page(request);
   } else {
-    page = co_await client_.call(route_, request);
+    page = co_await call_cluster(request);
   }
   if (page) prefetches_.record_listed_page(std::move(request), page->entries.size());
   co_return page;

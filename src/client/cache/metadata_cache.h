@@ -54,9 +54,7 @@ class MetadataCache {
   Task<Result<OpenResponse>> open_file(OpenRequest request, bool may_use_token = true);
   // Asks the cluster, and caches the reply if the file's attributes are cached.
   Task<Result<OpenResponse>> open_and_store_file(OpenRequest request);
-  Task<Result<OpenDirectoryResponse>> open_directory(OpenDirectoryRequest request) {
-    return client_.call(route_, std::move(request));
-  }
+  Task<Result<OpenDirectoryResponse>> open_directory(OpenDirectoryRequest request);
   // Returns Capability() unless a prefetch has obtained it. That was with any user's credentials.
   Task<Capability> take_listing_capability(OpenDirectoryRequest request) {
     return directory_prefetcher_.take_listing_capability(std::move(request));
@@ -101,6 +99,9 @@ class MetadataCache {
                     const LeasedResponse<Attributes>& response);
   void store_listed_entries(const ReadDirectoryRequest& request, const ReadDirectoryResponse& page,
                             const LeaseGrant& grant);
+  // Tells the prefetch throttle how long the call has taken.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_cluster(Request request);
   // Requires acquire_lease. The caller stores the response at once if it has a grant. A refusal is
   // recorded for `subject`.
   template <typename Request>

@@ -129,6 +129,26 @@ TEST_F(DirectoryPrefetchTest, UnlistedCollectionIsPrefetchedAfterThreeMembers) {
   EXPECT_TRUE(is_prefetched(last_library));
 }
 
+// The waits for the listings alone exceed PrefetchThrottle::kBurstWindow.
+TEST_F(DirectoryPrefetchTest, LaunchOnASlowNetworkPrefetchesItsPackages) {
+  constexpr int kPackageCount = 12;
+  constexpr int kUsedPackageCount = 8;
+  InodeId last_library;
+  for (int index = 0; index < kPackageCount; ++index)
+    last_library = create_path(fmt::format("/packages/{}/lib", index));
+  const InodeId packages = create_path("/packages");
+  simulator_.run_for(2s);
+  simulator_.get_network().set_conditions({.minimum_delay = 10ms, .maximum_delay = 10ms});
+  for (int index = 0; index < kUsedPackageCount; ++index) {
+    const InodeId package = reader_.find_inode(packages, std::to_string(index));
+    for (const char* name : {"1.0", "1.1"}) reader_.find_inode(package, name);
+    reader_.list_names(package);
+  }
+  simulator_.run_for(900ms);
+  EXPECT_TRUE(is_prefetched(last_library));
+  simulator_.get_network().set_conditions({});
+}
+
 TEST_F(DirectoryPrefetchTest, WideDirectoryIsPrefetchedIfTheBurstBeginsDuringItsWalk) {
   InodeId last_shot;
   for (int index = 0; index < 12; ++index) last_shot = create_path(fmt::format("/shots/{}", index));

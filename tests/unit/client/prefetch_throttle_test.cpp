@@ -42,6 +42,26 @@ TEST_F(PrefetchThrottleTest, SlowMissesAreABurstOnlyIfTheyFollowEachOther) {
   EXPECT_TRUE(has_burst(1ms));
 }
 
+TEST_F(PrefetchThrottleTest, BurstOutlastsAWaitButNoIdleTime) {
+  ASSERT_GT(count_prefetches(PrefetchThrottle::kBurstMissCount, 1ms, /*are_used=*/false), 0);
+  const TimePoint start_time = now_;
+  now_ += 2 * PrefetchThrottle::kBurstRetention;
+  throttle_.record_wait(start_time, now_);
+  EXPECT_TRUE(throttle_.try_admit_prefetch(now_));
+  EXPECT_FALSE(throttle_.try_admit_prefetch(now_ + PrefetchThrottle::kBurstRetention));
+}
+
+TEST_F(PrefetchThrottleTest, FetchTimeoutFollowsTheWaitsWithinItsLimits) {
+  const auto measure_timeout = [&](Duration wait) {
+    for (int index = 0; index < 100; ++index, now_ += wait)
+      throttle_.record_wait(now_, now_ + wait);
+    return std::chrono::round<std::chrono::milliseconds>(throttle_.get_fetch_timeout());
+  };
+  EXPECT_EQ(measure_timeout(10s), PrefetchThrottle::kMaximumFetchTimeout);
+  EXPECT_EQ(measure_timeout(15ms), 60ms);
+  EXPECT_EQ(measure_timeout(100us), PrefetchThrottle::kMinimumFetchTimeout);
+}
+
 TEST_F(PrefetchThrottleTest, UnusedPrefetchesAreLimitedAndUsedOnesResume) {
   constexpr int kMissCount = 100 * PrefetchThrottle::kMissesPerCredit;
   EXPECT_GE(count_prefetches(kMissCount, 1ms, /*are_used=*/false),
