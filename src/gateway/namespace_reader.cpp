@@ -142,12 +142,14 @@ void NamespaceReader::add_descendants(LeaseHolderId holder, LeasedResponse<Attri
 Task<Result<metadata::EntryDetails>> NamespaceReader::read_partition_entry(
     const metadata::HashedName& name, std::optional<LeaseOptions> options) {
   const LeaseBroker::ReadStart start = broker_.begin_read();
+  const TimePoint start_time = get_loop().get_time();
   metadata::ReadEntryRequest request{name};
   if (options) request.key_request = {start.broker, *options};
   ShardId shard;
   CO_ASSIGN_OR_RETURN(metadata::EntryDetails details,
                       co_await directory_router_.call_partition(name.directory, name.hash,
                                                                 std::move(request), &shard));
+  if (details.attributes) parent_pointers_.record_read(*details.attributes, start_time);
   if (!options || details.entry_grant != metadata::GrantOutcome::kGranted) co_return details;
   const metadata::EntryTarget target = details.target.value_or(metadata::EntryTarget());
   const LeaseKey key = make_entry_lease_key(
@@ -164,10 +166,12 @@ Task<Result<Attributes>> NamespaceReader::fetch_leased_attributes(InodeKey key) 
   const auto [inode, scope] = key;
   if (is_snapshot_directory(inode)) co_return co_await describe_snapshot_directory(inode);
   const LeaseBroker::ReadStart start = broker_.begin_read();
+  const TimePoint start_time = get_loop().get_time();
   CO_ASSIGN_OR_RETURN(
       const metadata::LeasedAttributes leased,
       co_await router_.call_leader(get_home_shard(inode),
                                    metadata::LeaseInodeRequest{inode, {start.broker, {scope}}}));
+  parent_pointers_.record_read(leased.attributes, start_time);
   if (leased.grant == metadata::GrantOutcome::kGranted)
     store_attributes(start, leased.attributes, scope);
   co_return leased.attributes;
@@ -231,10 +235,12 @@ Task<Result<metadata::EntryDetails>> NamespaceReader::fetch_entry(NameKey key) {
 
 Task<Result<Attributes>> NamespaceReader::fetch_partial_attributes(InodeId inode) {
   if (is_snapshot_directory(inode)) co_return co_await describe_snapshot_directory(inode);
+  const TimePoint start_time = get_loop().get_time();
   CO_ASSIGN_OR_RETURN(
       const auto attributes,
       co_await router_.call_leader(get_home_shard(inode), metadata::ReadInodesRequest{{inode}}));
   if (attributes.size() != 1 || !attributes.front()) co_return make_error(ErrorCode::kStaleInode);
+  parent_pointers_.record_read(*attributes.front(), start_time);
   co_return *attributes.front();
 }
 
@@ -252,6 +258,7 @@ Task<Result<LeasedResponse<ReadDirectoryResponse>>> NamespaceReader::read_with_l
     co_return LeasedResponse<ReadDirectoryResponse>{.read_response = std::move(page)};
   }
   const LeaseBroker::ReadStart read_start = broker_.begin_read();
+  const TimePoint start_time = get_loop().get_time();
   metadata::ListPartitionRequest partition_request{std::move(request.read_request)};
   if (broker_.has_holder(request.holder)) partition_request.broker = read_start.broker;
   ReadDirectoryRequest& listing = partition_request.listing;
@@ -281,6 +288,9 @@ Task<Result<LeasedResponse<ReadDirectoryResponse>>> NamespaceReader::read_with_l
   const bool is_granted = !lease.shards.empty() && !response.is_refused;
   if (may_read_attributes)
     co_await add_remote_attributes(result.entries, is_granted ? &lease : nullptr);
+  for (const DirectoryEntry& entry : result.entries) {
+    if (entry.attributes) parent_pointers_.record_read(*entry.attributes, start_time);
+  }
   if (is_granted && broker_.accept_grant(read_start, lease.key, lease.shards)) {
     grant.shards = std::move(lease.shards);
     response.grant = broker_.grant_keys(request.holder, {&lease.key, 1}, std::move(grant));

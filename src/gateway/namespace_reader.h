@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "gateway/access/confined_request.h"
+#include "gateway/access/parent_pointers.h"
 #include "gateway/lease/lease_broker.h"
 #include "metadata/directory_router.h"
 #include "protocol/inode_operations.h"
@@ -51,6 +52,8 @@ class NamespaceReader {
   Task<Result<LeasedResponse<ReadDirectoryResponse>>> read_with_lease(
       LeasedRequest<ReadDirectoryRequest> request);
 
+  [[nodiscard]] const ParentPointers& get_parent_pointers() const { return parent_pointers_; }
+
  private:
   // A directory's content key, and the shards that have granted it during one listing.
   struct ListingLease {
@@ -89,6 +92,7 @@ class NamespaceReader {
   metadata::DirectoryRouter& directory_router_;
   LeaseBroker& broker_;
   MapLease& map_lease_;
+  ParentPointers parent_pointers_;
   ReadCoalescer<InodeId, Result<Attributes>> attributes_;
   ReadCoalescer<InodeId, Result<Attributes>> partial_attributes_;
   ReadCoalescer<InodeKey, Result<Attributes>> leased_attributes_;

@@ -25,6 +25,16 @@ Task<Result<Authorization>> Authorizer::authorize_directory(
       record_coverage("export_cache.hit");
       co_return exports.authorize_root(table->at(directory));
     }
+    const ParentPointers::Pointer* pointer = parent_pointers_.find_pointer(directory);
+    const std::optional<InodeId> root = table && pointer != nullptr && !table->contains(directory)
+                                            ? cache_.derive_root(exports, *table, *pointer)
+                                            : std::nullopt;
+    if (root && co_await cache_.confirm_table(
+                    exports, *table, std::max(*earliest_confirmation, pointer->read_end_time))) {
+      record_coverage("export_cache.entry_derived");
+      cache_.store_entry(*table, directory, *root);
+      co_return exports.authorize_root(*root);
+    }
   }
   AncestorFinder::ParentMap path;
   CO_ASSIGN_OR_RETURN(const std::optional<InodeId> root,

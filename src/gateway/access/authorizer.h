@@ -31,6 +31,7 @@ class Authorizer {
              NamespaceReader& reader, LeaseBroker& broker, MapLease& map_lease)
       : router_(router),
         directory_router_(directory_router),
+        parent_pointers_(reader.get_parent_pointers()),
         ancestor_finder_(reader),
         cache_(router, broker, map_lease) {}
 
@@ -71,6 +72,7 @@ class Authorizer {
 
   ShardRouter& router_;
   metadata::DirectoryRouter& directory_router_;
+  const ParentPointers& parent_pointers_;
   AncestorFinder ancestor_finder_;
   ExportCache cache_;
 };

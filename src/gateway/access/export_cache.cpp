@@ -44,6 +44,7 @@ std::shared_ptr<ExportCache::Table> ExportCache::find_table(const ExportSet& exp
   const auto [table, is_new] = tables_.try_emplace(std::move(roots));
   if (is_new) {
     table->second = std::make_shared<Table>();
+    table_creation_time_ = get_loop().get_time();
     stored_count_ += table->first.size();
   }
   return table->second;
@@ -74,6 +75,17 @@ TimePoint ExportCache::use_recent_confirmation(TimePoint clock_agreement_time) {
 
 void ExportCache::store_entry(Table& table, InodeId directory, InodeId root) {
   if (table.emplace(directory, root).second) ++stored_count_;
+}
+
+std::optional<InodeId> ExportCache::derive_root(const ExportSet& exports, const Table& table,
+                                                const ParentPointers::Pointer& pointer) const {
+  if (pointer.read_start_time <= table_creation_time_ &&
+      !is_bug_planted("export_cache.pointer_outlasts_key")) {
+    return std::nullopt;
+  }
+  if (exports.is_export_root(pointer.parent)) return pointer.parent;
+  const auto entry = table.find(pointer.parent);
+  return entry != table.end() ? std::optional(entry->second) : std::nullopt;
 }
 
 void ExportCache::record_non_directory(InodeId inode) {

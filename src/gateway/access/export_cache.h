@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "gateway/access/authorization.h"
+#include "gateway/access/parent_pointers.h"
 #include "gateway/lease/lease_broker.h"
 #include "topology/map_lease.h"
 
@@ -36,6 +37,10 @@ class ExportCache {
   TimePoint use_recent_confirmation(TimePoint clock_agreement_time);
   // Every read behind the entry must have started after find_table returned `table`.
   void store_entry(Table& table, InodeId directory, InodeId root);
+  // Returns the root around the directory of `pointer`, if `table` has that of its parent. It is an
+  // answer, and an entry, only after a confirmation that has started after the pointer's read.
+  [[nodiscard]] std::optional<InodeId> derive_root(const ExportSet& exports, const Table& table,
+                                                   const ParentPointers::Pointer& pointer) const;
 
   void record_non_directory(InodeId inode);
   [[nodiscard]] bool is_recent_non_directory(InodeId inode);
@@ -50,6 +55,8 @@ class ExportCache {
   LeaseBroker& broker_;
   MapLease& map_lease_;
   absl::flat_hash_map<ExportRootList, std::shared_ptr<Table>> tables_;
+  // Of the newest table.
+  TimePoint table_creation_time_;
   // The entries and roots that were added since tables_ was cleared.
   size_t stored_count_ = 0;
   absl::flat_hash_set<InodeId> recent_non_directories_;

@@ -42,6 +42,15 @@ class ExportCacheTest : public AccessControlTest {
   void move_entry(const std::string& name, InodeId source, InodeId destination) {
     ASSERT_TRUE(is_ok(run_client(session_->rename_entry({}, {source, name}, {destination, name}))));
   }
+  InodeId create_and_look_up_layer() {
+    const InodeId layer =
+        run_client(session_->create_directory({}, {shot_, "layer"})).value().inode;
+    LookupRequest lookup{{}, {shot_, "layer"}};
+    auto& capabilities = worker_->host.client.get_capabilities();
+    capabilities.attach_capabilities(lookup);
+    capabilities.record_capabilities(worker_->send_raw(std::move(lookup)).value());
+    return layer;
+  }
   uint64_t count_search_requests() {
     uint64_t request_count = 0;
     size_t answer_count = 0;
@@ -128,6 +137,28 @@ TEST_F(ExportCacheTest, LookupAndOpenNeedNoSearch) {
   }
   EXPECT_EQ(count_search_requests(), request_count);
   EXPECT_EQ(get_wait_count(), wait_count);
+}
+
+TEST_F(ExportCacheTest, DirectoryThatALookupHasFoundNeedsNoSearch) {
+  fill_cache(shot_);
+  const InodeId layer = create_and_look_up_layer();
+  const uint64_t request_count = count_search_requests();
+  EXPECT_TRUE(is_authorized(layer));
+  EXPECT_EQ(count_search_requests(), request_count);
+  EXPECT_TRUE(is_answered_by_cache(layer));
+}
+
+TEST_F(ExportCacheTest, PointerFromBeforeAMoveAcrossTheRootGivesNoAccess) {
+  const auto probe_layer = [&] {
+    fill_cache(shot_);
+    const InodeId layer = create_and_look_up_layer();
+    move_entry("layer", shot_, private_);
+    fill_cache(shot_);
+    return is_authorized(layer);
+  };
+  EXPECT_FALSE(probe_layer());
+  simulator_.get_hooks().plant_bug("export_cache.pointer_outlasts_key");
+  EXPECT_TRUE(probe_layer());
 }
 
 TEST_F(ExportCacheTest, OutputConnectionFillsTheCacheOfTheLeader) {
