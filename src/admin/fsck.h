@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -54,8 +55,8 @@ struct FsckOptions {
   Duration recheck_delay = 2s;
   // How long an intent may exist, or a chunk copy be missing, before that counts as damage.
   Duration settle_timeout = 20s;
-  // The number of shards that are scanned at a time, or one per four nodes if that is more.
-  size_t parallel_shard_count = 16;
+  // The number of shards that are scanned at a time. By default it depends on the number of nodes.
+  std::optional<size_t> parallel_shard_count;
   size_t maximum_finding_count = 1000;
   // The chunks of a disk whose last complete scrub began within this time are only looked up in its
   // index, unless they are in a segment where damage was found.

@@ -73,19 +73,19 @@ Task<Result<RowPage>> ReplicaService::handle_request(ShardRequest<ScanRowsReques
   co_return co_await read_row_page(*leadership, std::move(message.request));
 }
 
-Task<Result<InodeSummary>> ReplicaService::handle_request(
+Task<Result<std::vector<InodeSummary>>> ReplicaService::handle_request(
     ShardRequest<SummarizeInodesRequest> message) {
   CO_ASSIGN_OR_RETURN(const auto leadership, replicas_.get_leadership(message.shard));
   co_return co_await summarize_inodes(*leadership, std::move(message.request.begin));
 }
 
-Task<Result<EntrySummary>> ReplicaService::handle_request(
+Task<Result<std::vector<EntrySummary>>> ReplicaService::handle_request(
     ShardRequest<SummarizeEntriesRequest> message) {
   CO_ASSIGN_OR_RETURN(const auto leadership, replicas_.get_leadership(message.shard));
   co_return co_await summarize_entries(*leadership, std::move(message.request.begin), router_);
 }
 
-Task<Result<BlockComparison>> ReplicaService::handle_request(
+Task<Result<std::vector<BlockComparison>>> ReplicaService::handle_request(
     ShardRequest<CompareBlocksRequest> message) {
   CO_ASSIGN_OR_RETURN(const auto leadership, replicas_.get_leadership(message.shard));
   co_return co_await compare_blocks(*leadership, message.request.first_inode);

@@ -22,9 +22,12 @@ class ReplicaService {
   Task<Result<rpc::Empty>> handle_request(ShardRequest<controller::SetShardNodesRequest> message);
   Task<Result<raft::GroupStatus>> handle_request(ShardRequest<GetLeaderStatusRequest> message);
   Task<Result<RowPage>> handle_request(ShardRequest<ScanRowsRequest> message);
-  Task<Result<InodeSummary>> handle_request(ShardRequest<SummarizeInodesRequest> message);
-  Task<Result<EntrySummary>> handle_request(ShardRequest<SummarizeEntriesRequest> message);
-  Task<Result<BlockComparison>> handle_request(ShardRequest<CompareBlocksRequest> message);
+  Task<Result<std::vector<InodeSummary>>> handle_request(
+      ShardRequest<SummarizeInodesRequest> message);
+  Task<Result<std::vector<EntrySummary>>> handle_request(
+      ShardRequest<SummarizeEntriesRequest> message);
+  Task<Result<std::vector<BlockComparison>>> handle_request(
+      ShardRequest<CompareBlocksRequest> message);
   Task<Result<HashRowsRequest::Response>> handle_request(ShardRequest<HashRowsRequest> message);
   Task<Result<LogIndex>> handle_request(ShardRequest<ProposeDigestRequest> message);
   Task<Result<storage::RowDigest>> handle_request(GetDigestRequest request);

@@ -1,6 +1,7 @@
 // The part of fsck that runs on the leader of each shard. It checks what one page of rows can show,
 // and reduces an ordinary file to the few bytes that must be compared with other shards.
-// The requests exist from feature version 5. See journal/design/fsck.md.
+// A response has the results of one or more consecutive pages, which are read at different
+// instants. The requests exist from feature version 5. See journal/design/fsck.md.
 #pragma once
 
 #include <optional>
@@ -15,13 +16,14 @@
 
 namespace reelfs::server {
 
-// Not a directory. It has one link, a known link_directory and no link row.
+// Not a directory. It has one link, a known link_directory and no link row. The usual values of the
+// last two fields are their defaults, which are not encoded.
 struct PlainInode {
-  // From the previous element, or from 0.
-  uint64_t id_increment = 0;
-  FileType type = FileType::kRegular;
   // See hash_link_directory.
   uint16_t directory_hash = 0;
+  // From the previous element, or from 0.
+  uint64_t id_increment = 1;
+  FileType type = FileType::kRegular;
 };
 
 struct InodeSummary {
@@ -34,22 +36,20 @@ struct InodeSummary {
 // Reads the first inode rows whose keys are at least `begin`.
 struct SummarizeInodesRequest {
   static constexpr MethodId kMethod{395};
-  using Response = InodeSummary;
+  using Response = std::vector<InodeSummary>;
 
   std::string begin;
 };
 
-// Entries that name no directory, and are alone in the bucket of their name's hash.
+// Entries of one directory and type that name no directory, and are alone in the bucket of their
+// name's hash.
 struct PlainEntries {
-  struct Target {
-    InodeId inode;
-    FileType type = FileType::kRegular;
-  };
-
   InodeId directory;
   NameHash first_hash;
   NameHash last_hash;
-  std::vector<Target> targets;
+  // The targets in ascending order, each as the difference from the previous one, or from 0.
+  std::vector<uint64_t> target_increments;
+  FileType type = FileType::kRegular;
 };
 
 struct EntrySummary {
@@ -62,7 +62,7 @@ struct EntrySummary {
 // Reads the first bucket rows whose keys are at least `begin`.
 struct SummarizeEntriesRequest {
   static constexpr MethodId kMethod{396};
-  using Response = EntrySummary;
+  using Response = std::vector<EntrySummary>;
 
   std::string begin;
 };
@@ -78,7 +78,7 @@ struct BlockComparison {
 // Compares the first inodes from `first_inode` on with the block rows in their range of numbers.
 struct CompareBlocksRequest {
   static constexpr MethodId kMethod{397};
-  using Response = BlockComparison;
+  using Response = std::vector<BlockComparison>;
 
   InodeId first_inode;
 };
@@ -95,7 +95,11 @@ struct BlockSummary {
 };
 
 // The result is odd, so that no multiple below kMaximumLinkCount is 0.
-uint16_t hash_link_directory(InodeId inode, InodeId directory);
+constexpr uint16_t hash_link_directory(InodeId inode, InodeId directory) {
+  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  const uint64_t product = ((inode.value * kMultiplier) ^ directory.value) * kMultiplier;
+  return static_cast<uint16_t>(((product ^ (product >> 32)) * kMultiplier >> 48) | 1U);
+}
 
 // The range of inode 0 includes the malformed keys that precede it.
 inline metadata::Key make_range_begin(metadata::Table table, InodeId first_inode) {
@@ -117,9 +121,12 @@ std::optional<Row> decode_well_formed_row(const storage::Row& row, size_t intege
 // See ScanRowsRequest.
 Task<Result<RowPage>> read_row_page(storage::Leadership& leadership, ScanRowsRequest request);
 
-Task<Result<InodeSummary>> summarize_inodes(storage::Leadership& leadership, std::string begin);
-Task<Result<EntrySummary>> summarize_entries(storage::Leadership& leadership, std::string begin,
-                                             const ShardRouter& router);
-Task<Result<BlockComparison>> compare_blocks(storage::Leadership& leadership, InodeId first_inode);
+Task<Result<std::vector<InodeSummary>>> summarize_inodes(storage::Leadership& leadership,
+                                                         std::string begin);
+Task<Result<std::vector<EntrySummary>>> summarize_entries(storage::Leadership& leadership,
+                                                          std::string begin,
+                                                          const ShardRouter& router);
+Task<Result<std::vector<BlockComparison>>> compare_blocks(storage::Leadership& leadership,
+                                                          InodeId first_inode);
 
 }  // namespace reelfs::server

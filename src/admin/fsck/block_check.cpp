@@ -20,15 +20,19 @@ class BlockCheck {
 
   Task<Status> check_inodes() {
     for (std::optional<InodeId> first_inode = InodeId(); first_inode;) {
-      server::BlockComparison comparison;
+      std::vector<server::BlockComparison> comparisons(1);
       if (context_.can_use_summaries()) {
-        CO_ASSIGN_OR_RETURN(comparison, co_await context_.call_shard(
-                                            shard_, server::CompareBlocksRequest{*first_inode}));
-        context_.count_rows(comparison.row_count);
+        CO_ASSIGN_OR_RETURN(comparisons, co_await context_.call_shard(
+                                             shard_, server::CompareBlocksRequest{*first_inode}));
       }
-      if (!comparison.is_consistent)
-        CO_RETURN_IF_ERROR(co_await check_rows(*first_inode, comparison.next_inode));
-      first_inode = comparison.next_inode;
+      InodeId page_begin = *first_inode;
+      for (const server::BlockComparison& comparison : comparisons) {
+        context_.count_rows(comparison.row_count);
+        if (!comparison.is_consistent)
+          CO_RETURN_IF_ERROR(co_await check_rows(page_begin, comparison.next_inode));
+        first_inode = comparison.next_inode;
+        page_begin = first_inode.value_or(InodeId());
+      }
     }
     co_return Status();
   }

@@ -305,7 +305,8 @@ Task<Status> check_chunks(Context& context) {
   context.get_report().maximum_scrub_age = context.get_options().maximum_scrub_age;
   CO_RETURN_IF_ERROR(co_await context.visit_shards(
       context.get_connection().get_map().shards.size(),
-      [&](ShardId shard) { return check_shard_chunks(context, shard, repairs_damage); }));
+      [&](ShardId shard) { return check_shard_chunks(context, shard, repairs_damage); },
+      ShardWork::kFileData));
   CO_RETURN_IF_ERROR(co_await add_paths_to_findings(context));
   if (repairs_damage) co_await acknowledge_mixed_files(context);
   co_return Status();

@@ -11,7 +11,17 @@ namespace reelfs::admin::fsck {
 namespace {
 
 constexpr Duration kProgressInterval = 1s;
-constexpr size_t kNodesPerWorker = 4;
+constexpr size_t kNodesPerFileDataWorker = 4;
+constexpr size_t kRowWorkersPerNode = 2;
+constexpr size_t kMinimumWorkerCount = 16;
+// More workers would only wait for this process.
+constexpr size_t kMaximumWorkerCount = 256;
+
+size_t choose_worker_count(size_t node_count, ShardWork work) {
+  return std::clamp(work == ShardWork::kFileData ? node_count / kNodesPerFileDataWorker
+                                                 : node_count * kRowWorkersPerNode,
+                    kMinimumWorkerCount, kMaximumWorkerCount);
+}
 
 Task<> visit_next_shards(ShardId& next_shard, std::span<const ShardInfo> shards,
                          const std::function<Task<Status>(ShardId)>& function,
@@ -61,15 +71,15 @@ bool Context::can_use_summaries() const {
 }
 
 Task<Status> Context::visit_shards(size_t shard_count,
-                                   std::function<Task<Status>(ShardId)> function) {
+                                   std::function<Task<Status>(ShardId)> function, ShardWork work) {
   shard_count_ = shard_count;
   finished_shard_count_ = 0;
   ShardId next_shard;
   Status outcome;
   std::vector<Task<>> workers;
-  const size_t worker_count = std::max({options_.parallel_shard_count, size_t{1},
-                                        connection_.get_map().nodes.size() / kNodesPerWorker});
   const std::shared_ptr<const ClusterMap> map = connection_.share_map();
+  const size_t worker_count =
+      options_.parallel_shard_count.value_or(choose_worker_count(map->nodes.size(), work));
   while (workers.size() < worker_count) {
     workers.push_back(visit_next_shards(next_shard, std::span(map->shards).first(shard_count),
                                         function, finished_shard_count_, outcome));

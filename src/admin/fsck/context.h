@@ -39,6 +39,9 @@ struct RepairPlan {
   std::optional<uint64_t> wrong_usage_generation;
 };
 
+// The rows of a shard occupy one node, and its file data occupies the disks of all nodes.
+enum class ShardWork : uint8_t { kRows, kFileData };
+
 // What the checks of one run share: access to the rows, and the report.
 class Context {
  public:
@@ -77,7 +80,8 @@ class Context {
   }
 
   // Runs `function` for the shards below `shard_count`, several at a time. Returns the first error.
-  Task<Status> visit_shards(size_t shard_count, std::function<Task<Status>(ShardId)> function);
+  Task<Status> visit_shards(size_t shard_count, std::function<Task<Status>(ShardId)> function,
+                            ShardWork work = ShardWork::kRows);
   // Passes the rows of a table to `visitor` in key order. The pages are read at different instants.
   Task<Status> scan_pages(ShardId shard, metadata::Table table, PageVisitor visitor) {
     const metadata::Key prefix(table);

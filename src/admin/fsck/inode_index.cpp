@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "server/row_summaries.h"
-
 namespace reelfs::admin::fsck {
 
 using server::hash_link_directory;
@@ -24,30 +22,62 @@ void InodeIndex::add_inode(InodeId id, const metadata::InodeRow& row) {
   const bool is_directory = row.type == FileType::kDirectory;
   const uint32_t rowless_link_count = is_directory ? 0 : row.link_count - row.link_row_count;
   add_plain_inode(id, row.type, rowless_link_count * hash_link_directory(id, row.link_directory));
-  auto& [blocks, directories] = shards_[get_home_shard(id).value];
-  Inode& inode = blocks.back().inodes.back();
+  Shard& shard = shards_[get_home_shard(id).value];
+  Inode& inode = shard.blocks.back().inodes.back();
   if (rowless_link_count > 0 && row.link_directory == InodeId()) inode.lacks_link_directory = 1;
   if (row.link_count != 1) {
     inode.has_overflow_counts = 1;
     overflow_counts_[id].link_count = row.link_count;
   }
   if (is_directory && row.link_count > 0) {
-    directories.push_back({id, row.parent, hash_permissions(row.permissions)});
+    shard.directories.push_back({id, row.parent, hash_permissions(row.permissions)});
+  }
+}
+
+void InodeIndex::increment_entry_count(InodeId id, Inode& inode) {
+  if (inode.has_overflow_counts != 0) {
+    ++overflow_counts_[id].entry_count;
+  } else if (inode.entry_count == 0) {
+    inode.entry_count = 1;
+  } else {
+    inode.has_overflow_counts = 1;
+    overflow_counts_[id] = {.link_count = 1, .entry_count = 2};
   }
 }
 
 std::optional<FileType> InodeIndex::count_entry(InodeId id) {
   Inode* const inode = find_inode(id);
   if (inode == nullptr) return std::nullopt;
-  if (inode->has_overflow_counts != 0) {
-    ++overflow_counts_[id].entry_count;
-  } else if (inode->entry_count == 0) {
-    inode->entry_count = 1;
-  } else {
-    inode->has_overflow_counts = 1;
-    overflow_counts_[id] = {.link_count = 1, .entry_count = 2};
-  }
+  increment_entry_count(id, *inode);
   return static_cast<FileType>(inode->type);
+}
+
+bool InodeIndex::try_count_entries(std::span<const server::PlainEntries> groups,
+                                   const absl::flat_hash_set<InodeId>& excluded_inodes) {
+  found_inodes_.clear();
+  for (const server::PlainEntries& group : groups) {
+    InodeId id;
+    for (const uint64_t increment : group.target_increments) {
+      id.value += increment;
+      Inode* const inode = find_inode(id);
+      if (inode == nullptr || static_cast<FileType>(inode->type) != group.type ||
+          excluded_inodes.contains(id)) {
+        return false;
+      }
+      found_inodes_.push_back(inode);
+    }
+  }
+  auto next_inode = found_inodes_.begin();
+  for (const server::PlainEntries& group : groups) {
+    InodeId id;
+    for (const uint64_t increment : group.target_increments) {
+      id.value += increment;
+      Inode& inode = **next_inode++;
+      increment_entry_count(id, inode);
+      inode.directory_balance -= hash_link_directory(id, group.directory);
+    }
+  }
+  return true;
 }
 
 void InodeIndex::count_link_directory(InodeId id, InodeId directory) {
@@ -95,12 +125,23 @@ InodeIndex::Directory* InodeIndex::find_directory(InodeId id) {
   return directory != directories.end() && directory->id == id ? &*directory : nullptr;
 }
 
-InodeIndex::Inode* InodeIndex::find_inode(InodeId id) {
+InodeIndex::Block* InodeIndex::find_block(InodeId id) {
+  constexpr size_t kLinearSearchLength = 4;
   if (get_home_shard(id).value >= shards_.size()) return nullptr;
-  std::vector<Block>& blocks = shards_[get_home_shard(id).value].blocks;
-  const auto next_block = std::ranges::upper_bound(blocks, id, {}, &Block::first_id);
-  if (next_block == blocks.begin()) return nullptr;
-  auto& [first_id, inodes] = *std::prev(next_block);
+  auto& [blocks, directories, index] = shards_[get_home_shard(id).value];
+  if (blocks.empty() || id < blocks.front().first_id) return nullptr;
+  if (id < blocks[index].first_id || (index + kLinearSearchLength < blocks.size() &&
+                                      id >= blocks[index + kLinearSearchLength].first_id)) {
+    index = std::ranges::upper_bound(blocks, id, {}, &Block::first_id) - blocks.begin() - 1;
+  }
+  while (index + 1 < blocks.size() && id >= blocks[index + 1].first_id) ++index;
+  return &blocks[index];
+}
+
+InodeIndex::Inode* InodeIndex::find_inode(InodeId id) {
+  Block* const block = find_block(id);
+  if (block == nullptr) return nullptr;
+  auto& [first_id, inodes] = *block;
   const uint64_t offset = id.value - first_id.value;
   if (offset < inodes.size() && inodes[offset].offset == offset) return &inodes[offset];
   const auto inode = std::ranges::lower_bound(

@@ -1,13 +1,16 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "metadata/inode_row.h"
+#include "server/row_summaries.h"
 
 namespace reelfs::admin::fsck {
 
@@ -46,10 +49,10 @@ class InodeIndex {
   std::optional<FileType> count_entry(InodeId id);
   // Records that `directory` has an entry of inode `id` without a link row.
   void count_link_directory(InodeId id, InodeId directory);
-  bool has_type(InodeId id, FileType type) {
-    const Inode* const inode = find_inode(id);
-    return inode != nullptr && static_cast<FileType>(inode->type) == type;
-  }
+  // Calls the previous two for each entry of `groups`. Counts none and returns false if a target is
+  // unknown, has another type or is in `excluded_inodes`.
+  bool try_count_entries(std::span<const server::PlainEntries> groups,
+                         const absl::flat_hash_set<InodeId>& excluded_inodes);
   // Treats the known inode `id`, for which no entry was counted, as having no link.
   void mark_unlinked(InodeId id);
   bool contains_inode(InodeId id) { return find_inode(id) != nullptr; }
@@ -88,12 +91,19 @@ class InodeIndex {
   struct Shard {
     std::vector<Block> blocks;
     std::deque<Directory> directories;
+    // The result of the last call of find_block. The targets of a directory ascend in small steps.
+    size_t recent_block_index = 0;
   };
 
+  // Returns the last block that starts at or below `id`, or nullptr.
+  Block* find_block(InodeId id);
   Inode* find_inode(InodeId id);
+  void increment_entry_count(InodeId id, Inode& inode);
 
   std::vector<Shard> shards_;
   absl::btree_map<InodeId, Counts> overflow_counts_;
+  // The buffer of try_count_entries.
+  std::vector<Inode*> found_inodes_;
 };
 
 [[nodiscard]] uint64_t hash_permissions(const Permissions& permissions);

@@ -87,15 +87,26 @@ class TreeScanner {
         {{kind, fmt::format(format, std::forward<Arguments>(arguments)...)}, std::move(witnesses)});
   }
 
-  // Reads one page from `begin` on. Passes each inode to one of the visitors, in ascending order.
+  // Reads some pages from `begin` on. Passes each inode to one of the visitors, in ascending order.
   // Returns the next page's key.
-  Task<Result<std::optional<std::string>>> visit_inode_page(
-      ShardId shard, std::string begin,
-      absl::FunctionRef<void(InodeId, const server::PlainInode&)> visit_plain_inode,
-      absl::FunctionRef<void(std::string_view, const metadata::InodeRow&)> visit_row) {
-    CO_ASSIGN_OR_RETURN(
-        const server::InodeSummary summary,
-        co_await context_.call_shard(shard, server::SummarizeInodesRequest{std::move(begin)}));
+  template <typename PlainInodeVisitor, typename RowVisitor>
+  Task<Result<std::optional<std::string>>> visit_inode_pages(
+      ShardId shard, std::string begin, const PlainInodeVisitor& visit_plain_inode,
+      const RowVisitor& visit_row) {
+    CO_ASSIGN_OR_RETURN(const std::vector<server::InodeSummary> summaries,
+                        co_await context_.call_shard(shard, server::SummarizeInodesRequest{begin}));
+    std::optional<std::string> next_key = std::move(begin);
+    for (const server::InodeSummary& summary : summaries) {
+      visit_inode_summary(shard, summary, visit_plain_inode, visit_row);
+      next_key = summary.next_key;
+    }
+    co_return next_key;
+  }
+
+  template <typename PlainInodeVisitor, typename RowVisitor>
+  void visit_inode_summary(ShardId shard, const server::InodeSummary& summary,
+                           const PlainInodeVisitor& visit_plain_inode,
+                           const RowVisitor& visit_row) {
     context_.count_rows(summary.plain_inodes.size() + summary.other_rows.size());
     InodeId id;
     auto plain_inode = summary.plain_inodes.begin();
@@ -114,7 +125,6 @@ class TreeScanner {
       visit_row(row.key, *inode);
     }
     visit_plain_inodes_through(UINT64_MAX);
-    co_return summary.next_key;
   }
 
   // Every file that was deleted between the two passes would be a suspect.
@@ -142,7 +152,7 @@ class TreeScanner {
     };
     while (!candidates.empty()) {
       CO_ASSIGN_OR_RETURN(const auto next_key,
-                          co_await visit_inode_page(
+                          co_await visit_inode_pages(
                               shard, std::string(metadata::make_inode_key(candidates.front())),
                               keep_inode, visit_row));
       exclude_candidates_before(
@@ -178,7 +188,7 @@ class TreeScanner {
     if (context_.can_use_summaries()) {
       for (std::optional<std::string> begin = ""; begin;) {
         CO_ASSIGN_OR_RETURN(begin,
-                            co_await visit_inode_page(shard, *begin, add_plain_inode, add_row));
+                            co_await visit_inode_pages(shard, *begin, add_plain_inode, add_row));
       }
     } else {
       CO_RETURN_IF_ERROR(
@@ -249,45 +259,44 @@ class TreeScanner {
       }
     };
     const std::string table_end(Key(Table::kBucket).get_prefix_end());
-    for (std::string end(Key{Table::kBucket}); end != table_end;) {
-      const std::string begin = std::exchange(end, table_end);
-      if (context_.can_use_summaries()) {
-        CO_ASSIGN_OR_RETURN(
-            server::EntrySummary summary,
-            co_await context_.call_shard(shard, server::SummarizeEntriesRequest{begin}));
-        end = summary.next_key.value_or(table_end);
+    std::string end(Key{Table::kBucket});
+    if (!context_.can_use_summaries()) {
+      record_coverage("fsck.whole_entries_read");
+      co_return co_await context_.scan_range<metadata::BucketRow>(shard, end, table_end, 2,
+                                                                  check_bucket);
+    }
+    while (end != table_end) {
+      CO_ASSIGN_OR_RETURN(
+          std::vector<server::EntrySummary> summaries,
+          co_await context_.call_shard(shard, server::SummarizeEntriesRequest{end}));
+      for (server::EntrySummary& summary : summaries) {
+        const std::string begin = std::exchange(end, summary.next_key.value_or(table_end));
         if (try_count_plain_entries(summary.plain_entries, partitions)) {
           context_.count_rows(summary.other_rows.size());
           co_await context_.visit_page<metadata::BucketRow>(shard, std::move(summary.other_rows), 2,
                                                             check_bucket);
           continue;
         }
+        record_coverage("fsck.whole_entries_read");
+        CO_RETURN_IF_ERROR(
+            co_await context_.scan_range<metadata::BucketRow>(shard, begin, end, 2, check_bucket));
       }
-      record_coverage("fsck.whole_entries_read");
-      CO_RETURN_IF_ERROR(
-          co_await context_.scan_range<metadata::BucketRow>(shard, begin, end, 2, check_bucket));
     }
     co_return Status();
   }
 
   // Counts none and returns false if the name or the link id of any entry is needed.
-  bool try_count_plain_entries(const std::vector<server::PlainEntries>& directories,
+  bool try_count_plain_entries(const std::vector<server::PlainEntries>& groups,
                                PartitionScans& partitions) {
-    for (const auto& [directory, first_hash, last_hash, targets] : directories) {
-      const PartitionScan& partition = partitions[directory];
-      if (first_hash < partition.start || last_hash >= partition.end) return false;
-      for (const auto [inode, type] : targets) {
-        if (!index_.has_type(inode, type) || detailed_inodes_.contains(inode)) return false;
-      }
+    for (const server::PlainEntries& group : groups) {
+      const PartitionScan& partition = partitions[group.directory];
+      if (group.first_hash < partition.start || group.last_hash >= partition.end) return false;
     }
-    for (const server::PlainEntries& entries : directories) {
-      context_.count_rows(entries.targets.size());
-      result_.entry_count += entries.targets.size();
-      partitions[entries.directory].entry_balance -= std::ssize(entries.targets);
-      for (const auto [inode, type] : entries.targets) {
-        index_.count_entry(inode);
-        index_.count_link_directory(inode, entries.directory);
-      }
+    if (!index_.try_count_entries(groups, detailed_inodes_)) return false;
+    for (const server::PlainEntries& group : groups) {
+      context_.count_rows(group.target_increments.size());
+      result_.entry_count += group.target_increments.size();
+      partitions[group.directory].entry_balance -= std::ssize(group.target_increments);
     }
     return true;
   }

@@ -1,5 +1,7 @@
 // Each shard compares its local usage with its inodes. This file compares every contribution with
 // its source, and every total with its contributions, so the totals follow by induction.
+#include <absl/container/btree_map.h>
+
 #include "admin/fsck/checks.h"
 #include "metadata/usage/messages.h"
 
@@ -16,13 +18,13 @@ constexpr Duration kMinimumUsageSettleTimeout = 10s;
 // A directory and a contributor. With InodeId() as the latter, it stands for the directory's total.
 using UsageId = std::pair<InodeId, InodeId>;
 // The expected value minus the stored one. Equal values have no element.
-using UsageDifferences = std::map<UsageId, TreeUsage>;
+using UsageDifferences = absl::btree_map<UsageId, TreeUsage>;
 
 void add_difference(UsageDifferences& differences, UsageId id, const TreeUsage& difference) {
   if (id.first == InodeId()) return;
-  TreeUsage& sum = differences[id];
-  sum += difference;
-  if (sum.is_zero()) differences.erase(id);
+  const auto sum = differences.try_emplace(id).first;
+  sum->second += difference;
+  if (sum->second.is_zero()) differences.erase(sum);
 }
 
 Task<Status> audit_shard(Context& context, ShardId shard) {

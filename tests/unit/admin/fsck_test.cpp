@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "metadata/content/content_rows.h"
 #include "metadata/messages.h"
 #include "unit/admin/fsck_fixture.h"
 
@@ -17,6 +18,35 @@ TEST_F(FsckTest, SummariesOfACleanTreeGiveTheCountsOfItsRows) {
   simulator_.get_hooks().set_path_probability("fsck.read_whole_rows", 1);
   EXPECT_TRUE(find_damage().empty());
   EXPECT_EQ(format_fsck_text(report_), text);
+}
+
+TEST_F(FsckTest, SummariesOfManyPagesCountEveryRowAndFindEachDamagedOne) {
+  constexpr int kFileCount = 200;
+  std::vector<InodeId> files;
+  for (int index = 0; index < kFileCount; ++index) {
+    const auto file = run_client(
+        session_->create_entry({.entry = {outer_, std::to_string(index)},
+                                .type = index % 3 == 0 ? FileType::kFifo : FileType::kRegular}));
+    ASSERT_TRUE(is_ok(file));
+    files.push_back(file->inode);
+  }
+  simulator_.run_for(10s);
+  simulator_.get_hooks().set_path_probability("fsck.read_whole_rows", 0);
+  simulator_.get_hooks().set_path_probability("fsck.small_summary_page", 1);
+  EXPECT_THAT(find_damage(), ElementsAre());
+  EXPECT_EQ(report_.inode_count, kFileCount + 4);
+  EXPECT_EQ(report_.entry_count, kFileCount + 3);
+  EXPECT_EQ(simulator_.get_hooks().get_coverage_count("fsck.whole_entries_read"), 0);
+
+  apply_effect(files[50], metadata::AddToLinkCount{files[50], 1});
+  apply_effect(files[100], metadata::RecordLink{files[100], LinkId(), inner_});
+  store_row_on_all_replicas(get_home_shard(files[150]),
+                            metadata::Key(metadata::Table::kBlock, files[150].value, 0),
+                            encode_value(metadata::file::ExtentList()));
+  EXPECT_THAT(find_damage(),
+              ElementsAre(DamageKind::kWrongLinkCount, DamageKind::kWrongLinkDirectory,
+                          DamageKind::kWrongBlocks));
+  EXPECT_EQ(report_.findings.size(), 3) << format_fsck_text(report_);
 }
 
 TEST_F(FsckTest, ExcludesFilesThatAreDeletedDuringTheScanButReportsALostOne) {
