@@ -32,8 +32,22 @@ constexpr int kSilenceChecksPerReportInterval = 4;
 // Each change of the list makes every node report again.
 constexpr Duration kMinimumSilentNodesLifetime = 50ms;
 constexpr Duration kControllerCallTimeout = 1s;
-// Shards do not count their inodes, because one counter row would be written by every create.
+// Applies until the first count of the usage has finished.
 constexpr uint64_t kEstimatedBytesPerInode = 150;
+
+uint64_t count_inodes(const ClusterMap& map, const Observation& observation,
+                      const std::optional<FileSystemUsage>& previous_usage) {
+  if (map.has_complete_usage()) {
+    const ReplicaStatus* root_leader = observation.find_leader(get_home_shard(kRootInode));
+    if (root_leader != nullptr && root_leader->tree_inode_count > 0)
+      return root_leader->tree_inode_count;
+    if (previous_usage) return previous_usage->inode_count;
+  }
+  uint64_t inode_count = 0;
+  for (const auto& [shard, leader] : observation.leaders)
+    inode_count += leader->byte_count / kEstimatedBytesPerInode;
+  return inode_count;
+}
 
 Duration get_report_lifetime(const ControllerOptions& options) {
   return kRecentReportIntervals * options.report_interval + kFailoverAllowance;
@@ -472,9 +486,7 @@ void Leader::summarize_usage() {
     usage.available_bytes =
         std::min(compute_capacity(get_map(), forecast).available_bytes, usage.total_bytes);
   }
-  for (const auto& [shard, leader] : observation.leaders) {
-    usage.inode_count += leader->byte_count / kEstimatedBytesPerInode;
-  }
+  usage.inode_count = count_inodes(get_map(), observation, usage_);
   usage_ = usage;
   full_nodes_ = std::move(full_nodes);
 }

@@ -1,5 +1,7 @@
 #include "metadata/service.h"
 
+#include "metadata/usage/leader_state.h"
+
 namespace reelfs::metadata {
 
 MetadataService::MetadataService(storage::ReplicaSet& replicas, ShardRouter& router,
@@ -20,6 +22,13 @@ std::map<ShardId, uint64_t> MetadataService::take_request_counts() {
 TrashSize MetadataService::get_trash_size(ShardId shard) const {
   const std::shared_ptr<ShardLeader> leader = find_recovered_leader(shard);
   return leader ? leader->get_trash_size() : TrashSize();
+}
+
+uint64_t MetadataService::get_tree_inode_count(ShardId shard) const {
+  const std::shared_ptr<ShardLeader> leader = find_recovered_leader(shard);
+  if (!leader || shard != get_home_shard(kRootInode)) return 0;
+  // The total excludes the root itself.
+  return std::max<int64_t>(leader->get_usage().tracker.get_root_usage().get_entry_count(), 0) + 1;
 }
 
 std::shared_ptr<ShardLeader> MetadataService::find_recovered_leader(ShardId shard) const {

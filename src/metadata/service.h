@@ -31,6 +31,9 @@ class MetadataService {
   std::map<ShardId, uint64_t> take_request_counts();
   // Returns an empty size unless this lane leads `shard`.
   [[nodiscard]] TrashSize get_trash_size(ShardId shard) const;
+  // Returns the number of inodes of the tree, or 0 unless this lane leads `shard` and that is the
+  // home of the root.
+  [[nodiscard]] uint64_t get_tree_inode_count(ShardId shard) const;
 
  private:
   struct LedShard {

@@ -80,8 +80,11 @@ controller::NodeStatus Lane::get_status() const {
     status.connection_count += nfs_server_->get_connection_count();
   }
   if (replica_supervisor_) status.replicas = replica_supervisor_->get_replica_statuses();
-  for (controller::ReplicaStatus& replica : status.replicas)
+  for (controller::ReplicaStatus& replica : status.replicas) {
     replica.trash = metadata_service_->get_trash_size(replica.group.shard);
+    if (map_holder_.get_map().has_complete_usage())
+      replica.tree_inode_count = metadata_service_->get_tree_inode_count(replica.group.shard);
+  }
   return status;
 }
 

@@ -23,6 +23,8 @@ struct ReplicaStatus {
   uint64_t byte_count = 0;
   // Of a leader. From feature version 5.
   TrashSize trash;
+  // Of the leader of the root's shard, while the map has_complete_usage. From feature version 5.
+  uint64_t tree_inode_count = 0;
 };
 
 struct ChunkGroupSize {

@@ -15,6 +15,12 @@ Task<Status> Tracker::recover_state() {
     if (table == Table::kUsageDelta && is_bug_planted("usage.leader_forgets_deltas")) continue;
     for (const storage::Row& row : rows) record_row(row.key, row.value);
   }
+  if (leader_.get_shard_id() == get_home_shard(kRootInode)) {
+    CO_ASSIGN_OR_RETURN(root_usage_, co_await leader_.get_leadership().evaluate_step(
+                                         [](storage::View& view) -> Result<TreeUsage> {
+                                           return load_total(view, kRootInode).usage;
+                                         }));
+  }
   leader_.get_leadership().set_step_observer(this);
   co_return Status();
 }
@@ -89,6 +95,8 @@ void Tracker::record_row(std::string_view key, const std::optional<Bytes>& value
     }
   } else if (table == Table::kUsageState) {
     state_ = value ? storage::decode_row<CountState>(*value) : CountState();
+  } else if (table == Table::kUsageTotal && parse_key_inode(key) == kRootInode) {
+    root_usage_ = value ? storage::decode_row<TotalRow>(*value).usage : TreeUsage();
   }
 }
 

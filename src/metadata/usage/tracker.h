@@ -34,6 +34,8 @@ class Tracker final : public storage::StepObserver {
   [[nodiscard]] const CountState& get_state() const { return state_; }
   [[nodiscard]] const UsageByDirectory& get_deltas() const { return deltas_; }
   [[nodiscard]] const std::set<Source>& get_unreported_sources() const { return unreported_; }
+  // The total of the root directory, as proposed. It is zero on other shards.
+  [[nodiscard]] const TreeUsage& get_root_usage() const { return root_usage_; }
 
   // At most once per step and directory.
   void stage_delta(storage::View& view, InodeId directory, const TreeUsage& delta) const;
@@ -55,6 +57,7 @@ class Tracker final : public storage::StepObserver {
   CountState state_;
   UsageByDirectory deltas_;
   std::set<Source> unreported_;
+  TreeUsage root_usage_;
   // Those of the running step.
   absl::InlinedVector<ChargeChange, 2> changes_;
   std::vector<std::weak_ptr<PartialCount>> counts_;

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "controller/requests.h"
 #include "server/requests.h"
@@ -166,14 +165,24 @@ TEST_F(NodeTest, RestartsServesAndFailsOverWithoutTheController) {
   EXPECT_FALSE(collect_status().shards.back().leader.has_value());
 }
 
-TEST_F(NodeTest, KnownIssueUsageCountsInodesWhateverTheirSize) {
+TEST_F(NodeTest, UsageCountsInodesWhateverTheirSize) {
   constexpr int kFileCount = 50;
   start_cluster(make_options(3));
   for (int index = 0; index < kFileCount; ++index)
     ASSERT_TRUE(is_ok(run_client(publish_file(fmt::format("/frame{}", index), 2000))));
   simulator_.run_for(10s);
-  const uint64_t inode_count = run_client(session_->call(GetUsageRequest{})).value().inode_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(inode_count, kFileCount + 1), "inode_count");
+  const auto get_inode_count = [&] {
+    return run_client(session_->call(GetUsageRequest{})).value().inode_count;
+  };
+  EXPECT_EQ(get_inode_count(), kFileCount + 1);
+
+  // The new leader of the root's shard reads the total.
+  for (const NodeId node : {NodeId(0), NodeId(1), NodeId(2)})
+    cluster_->get_host(node).kill_process();
+  for (const NodeId node : {NodeId(0), NodeId(1), NodeId(2)}) cluster_->start_node(node);
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_inode_count(), kFileCount + 1);
 }
 
 TEST_F(NodeTest, SurvivesDestructionAtEveryStageOfItsStart) {
