@@ -18,9 +18,10 @@ constexpr size_t kMinimumWorkerCount = 16;
 constexpr size_t kMaximumWorkerCount = 256;
 
 size_t choose_worker_count(size_t node_count, ShardWork work) {
-  return std::clamp(work == ShardWork::kFileData ? node_count / kNodesPerFileDataWorker
-                                                 : node_count * kRowWorkersPerNode,
-                    kMinimumWorkerCount, kMaximumWorkerCount);
+  size_t worker_count = node_count;
+  if (work == ShardWork::kRows) worker_count *= kRowWorkersPerNode;
+  if (work == ShardWork::kFileData) worker_count /= kNodesPerFileDataWorker;
+  return std::clamp(worker_count, kMinimumWorkerCount, kMaximumWorkerCount);
 }
 
 Task<> visit_next_shards(ShardId& next_shard, std::span<const ShardInfo> shards,

@@ -39,8 +39,8 @@ struct RepairPlan {
   std::optional<uint64_t> wrong_usage_generation;
 };
 
-// The rows of a shard occupy one node, and its file data occupies the disks of all nodes.
-enum class ShardWork : uint8_t { kRows, kFileData };
+// The work on one shard occupies its leader, all of its replicas, or the disks of all nodes.
+enum class ShardWork : uint8_t { kRows, kDigests, kFileData };
 
 // What the checks of one run share: access to the rows, and the report.
 class Context {

@@ -58,7 +58,7 @@ Task<Status> check_replicas(Context& context) {
   context.begin_phase("comparing replicas");
   CO_RETURN_IF_ERROR(co_await context.visit_shards(
       context.get_connection().get_map().shards.size(),
-      [&](ShardId shard) { return check_shard_replicas(context, shard); }));
+      [&](ShardId shard) { return check_shard_replicas(context, shard); }, ShardWork::kDigests));
   co_return co_await check_shard_replicas(context, kControllerShard);
 }
 
