@@ -88,3 +88,35 @@ Inodes without an entry are read once more, and those that have lost their last 
 
 Three lanes limit the elapsed time here. On 48 nodes the client is the limit, which extrapolates to 7 minutes, but an index of 4 GiB will miss the processor's caches more often.
 The check of file data still passes every block row and chunk through the command, and is the next limit.
+
+## 900 million files
+
+[On 48 nodes](../performance/full-size.md) the command read 1.17 million rows/s. The guess above, that its CPU is the limit, was wrong: it scanned 16 shards at a time,
+with one page of 1,024 rows outstanding each, and 16 x 1,024 / 1.17 million is 14 ms per page. A page needed a round trip to the leader and one to its followers. At most 16 of 192 lanes worked.
+
+The check reads each inode three times (tree, blocks, usage), each entry once, and every row on each of five replicas. With 100 files per directory:
+
+| Resource | Work for 900 million files | Least time |
+|---|---|---|
+| Round trips, before | 2.6 million pages of 14 ms, 16 at a time | 39 minutes |
+| Round trips, now | 110,000 requests of about 24 pages, 96 at a time | 16 s |
+| The nodes' 384 cores | 12 us per file, scaled from 9 with three replicas | 28 s |
+| The command's link of 130 MB/s | About 6 bytes per file and 300 per directory, from the formats; before, 16 per file | 62 s |
+| The command's thread | 0.17 us per file; before, 0.47 | 150 s |
+
+| Change | What it removes |
+|---|---|
+| Two shards per node at a time; one for digests, which occupy five nodes; file data as before | Five sixths of the waiting |
+| A request reads up to 32 pages, 2 MiB or 100 ms, and confirms the leadership once | Round trips. The pages stay separate, so one new entry makes the command read only its own page again. |
+| Targets are sorted and sent as differences; usual values are the defaults of their fields | Bytes |
+| One lookup per entry instead of three, from the previous block; a multiplicative hash instead of SipHash; a B-tree for usage | The command's CPU time |
+
+| 10.1 million inodes, three nodes, release builds, alternating, load average 45 to 80 | Before | After |
+|---|---|---|
+| The command's CPU time, s | 4.9; 4.7; 4.7; 5.1 | 1.8; 1.7; 1.6; 1.6 |
+| The nodes' CPU time for blocks, usage and digests, s | 78; 77; 77 | 76; 66; 69 |
+
+The changes were not timed separately, and three nodes on the loopback cannot show the first two. The nodes' time for the tree varied from 23 to 150 s, because they were busy for many seconds after each restart.
+The probable cause is that a restart applies the log's digest markers again.
+
+Not built: a sum of hashes per shard, which would take the command's work to nothing, but only on an idle cluster.
