@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/session/session.h"
 #include "simulation/simulated_cluster.h"
 
 namespace reelfs::simulation {
