@@ -40,8 +40,12 @@ class SlotEpochDirectory {
   std::shared_ptr<SlotEpochs> get_slot_epochs(const NfsSessionId& session);
 
  private:
+  using SessionMap = std::map<NfsSessionId, std::weak_ptr<SlotEpochs>>;
+
   std::mutex mutex_;
-  std::map<NfsSessionId, std::weak_ptr<SlotEpochs>> sessions_;
+  SessionMap sessions_;
+  // The position of the incremental removal of unused entries.
+  SessionMap::iterator next_visited_ = sessions_.end();
 };
 
 }  // namespace reelfs::nfs

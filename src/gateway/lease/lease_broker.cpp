@@ -11,8 +11,9 @@ namespace {
 // Renewals share a confirmation. A client would probe a connection that is silent for twice this.
 constexpr Duration kConfirmationInterval = 20ms;
 constexpr Duration kRegistrationReleaseTimeout = 500ms;
-// In keys and recalls.
-constexpr size_t kReleaseBatchSize = 256;
+// A batch of revocations ends at either limit.
+constexpr size_t kRevocationKeyLimit = 256;
+constexpr size_t kRevocationGrantLimit = 4096;
 constexpr size_t kRegistryCandidateCount = 16;
 constexpr size_t kMaximumEndedIncarnationCount = 4096;
 // A key needs several times the memory of a grant.
@@ -110,15 +111,8 @@ Task<> LeaseBroker::release_registration() {
   is_stopping_ = true;
   if (!is_registered()) co_return;
   const metadata::FenceBrokerRequest release{.broker = id_, .is_forced = true, .is_released = true};
-  while (!keys_.empty()) {
-    // Between the batches, the lane serves requests and empties its send buffers.
-    for (size_t count = 0; count < kReleaseBatchSize && !keys_.empty();) {
-      count += 1 + keys_.begin()->second.holders.size();
-      revoke_key(keys_.begin()->first);
-    }
-    co_await sleep_for(Duration());
-  }
-  if (!is_bug_planted("lease.release_skips_wait")) co_await wait_for_revocations(nullptr);
+  co_await revoke_keys({});
+  if (!is_bug_planted("lease.release_skips_wait")) co_await wait_for_revocations({});
   // A confirmation in flight may have replaced id_, which forgets keys without recalling them.
   if (id_ != release.broker) co_return;
   record_coverage("lease.registration_released");
@@ -133,6 +127,7 @@ bool LeaseBroker::accept_grant(const ReadStart& start, const LeaseKey& key,
     return last_recall_counts_[hash % kRecallBucketCount] > start.recall_count;
   };
   if (was_recalled(hash_lease_key(key)) ||
+      (!key.name.empty() && was_recalled(hash_lease_key(metadata::make_mark(key)))) ||
       std::ranges::any_of(shards, was_recalled, &ShardId::value)) {
     record_coverage("lease.shard_grant_overtaken");
     if (!is_bug_planted("lease.gateway_keeps_overtaken_grant")) return false;
@@ -142,7 +137,9 @@ bool LeaseBroker::accept_grant(const ReadStart& start, const LeaseKey& key,
   HeldKey& held = keys_[key];
   record_value_use(key, held);
   for (const ShardId shard : shards) {
-    if (std::ranges::count(held.shards, shard) == 0) held.shards.push_back(shard);
+    if (std::ranges::count(held.shards, shard) > 0) continue;
+    held.shards.push_back(shard);
+    ++key_counts_[{shard, key.directory}];
   }
   return true;
 }
@@ -232,6 +229,7 @@ Task<> LeaseBroker::run_confirmations() {
       registered_recovery_nonce = recovery_nonce;
       holders_.clear();
       keys_.clear();
+      key_counts_.clear();
       keys_with_values_.clear();
       grant_count_ = 0;
       queued_recall_count_ = 0;
@@ -280,13 +278,23 @@ ShardId LeaseBroker::choose_registry_shard() const {
 }
 
 Task<Result<rpc::Empty>> LeaseBroker::serve_recall(metadata::RecallKeyRequest request) {
+  const LeaseKey& key = request.key;
+  KeyRange range{key, key};
+  if (request.includes_named_keys) {
+    range.end->scope = static_cast<LeaseScope>(static_cast<int>(key.scope) + 1);
+  } else {
+    range.end->name.push_back('\0');
+  }
+  if (request.incarnation == id_.incarnation) {
+    last_recall_counts_[hash_lease_key(key) % kRecallBucketCount] = ++recall_count_;
+    co_await revoke_keys(range);
+  }
+  // A new incarnation forgets keys without recalling them, also between two batches.
   if (request.incarnation != id_.incarnation) {
     CO_RETURN_IF_ERROR(co_await wait_for_ended_incarnation(request.incarnation));
     co_return rpc::Empty();
   }
-  last_recall_counts_[hash_lease_key(request.key) % kRecallBucketCount] = ++recall_count_;
-  revoke_key(request.key);
-  co_await wait_for_revocations(&request.key);
+  co_await wait_for_revocations(std::move(range));
   co_return rpc::Empty();
 }
 
@@ -299,10 +307,16 @@ Task<Result<std::vector<LeaseKey>>> LeaseBroker::list_held_keys(
   }
   // Discards the grants of earlier leaders that are still in flight.
   last_recall_counts_[request.shard.value % kRecallBucketCount] = ++recall_count_;
-  for (const auto& [key, state] : keys_) {
-    if (std::ranges::count(state.shards, request.shard) > 0) keys.push_back(key);
+  for (auto count = key_counts_.lower_bound({request.shard, InodeId()});
+       count != key_counts_.end() && count->first.first == request.shard; ++count) {
+    const InodeId directory = count->first.second;
+    for (auto held = keys_.lower_bound({directory});
+         held != keys_.end() && held->first.directory == directory; ++held) {
+      record_coverage("lease.held_key_visited");
+      if (std::ranges::count(held->second.shards, request.shard) > 0) keys.push_back(held->first);
+    }
   }
-  co_await wait_for_revocations(nullptr);
+  co_await wait_for_revocations({});
   if (is_bug_planted("lease.keys_outlast_leader")) keys.clear();
   co_return keys;
 }
@@ -317,34 +331,59 @@ Task<Status> LeaseBroker::wait_for_ended_incarnation(metadata::BrokerIncarnation
 }
 
 // Includes those of evictions, of other partitions and of earlier leaders.
-Task<> LeaseBroker::wait_for_revocations(const LeaseKey* key) {
-  auto [revocation, end] = key != nullptr ? revocations_.equal_range(*key)
-                                          : std::pair(revocations_.begin(), revocations_.end());
+Task<> LeaseBroker::wait_for_revocations(KeyRange range) {
   std::vector<Future<rpc::Empty>> completions;
-  for (; revocation != end; ++revocation) completions.push_back(revocation->second);
+  for (auto revocation = revocations_.lower_bound(range.begin);
+       revocation != revocations_.end() && range.is_before_end(revocation->first); ++revocation) {
+    completions.push_back(revocation->second);
+  }
   for (const Future<rpc::Empty>& completion : completions) co_await completion.get_value();
 }
 
-void LeaseBroker::revoke_key(LeaseKey key) {
-  const auto node = keys_.extract(key);
-  if (!node) return;
-  values_.erase_key(key);
-  if (const auto position = node.mapped().value_position) keys_with_values_.erase(*position);
-  recall_from_holders(std::move(key), node.mapped().holders);
+Task<> LeaseBroker::revoke_keys(KeyRange range) {
+  Revocation revocation;
+  for (auto held = keys_.lower_bound(range.begin);
+       held != keys_.end() && range.is_before_end(held->first);
+       held = keys_.lower_bound(range.begin)) {
+    range.begin = held->first;
+    if (revocation.keys.size() < kRevocationKeyLimit &&
+        revocation.grant_count < kRevocationGrantLimit) {
+      remove_key(range.begin, revocation);
+    } else {
+      recall_from_holders(std::exchange(revocation, {}));
+      co_await sleep_for(Duration());
+    }
+  }
+  recall_from_holders(std::move(revocation));
 }
 
-void LeaseBroker::recall_from_holders(LeaseKey key, const absl::btree_set<LeaseHolderId>& holders) {
-  grant_count_ -= holders.size();
+void LeaseBroker::remove_key(const LeaseKey& key, Revocation& revocation) {
+  const auto node = keys_.extract(key);
+  const HeldKey& held = node.mapped();
+  values_.erase_key(node.key());
+  if (held.value_position) keys_with_values_.erase(*held.value_position);
+  for (const ShardId shard : held.shards) {
+    const auto count = key_counts_.find({shard, node.key().directory});
+    if (--count->second == 0) key_counts_.erase(count);
+  }
+  revocation.keys.push_back(node.key());
+  revocation.grant_count += held.holders.size();
+  for (const LeaseHolderId id : held.holders) revocation.keys_by_holder[id].push_back(node.key());
+}
+
+void LeaseBroker::recall_from_holders(Revocation revocation) {
+  grant_count_ -= revocation.grant_count;
   std::vector<ExpectedAcknowledgment> expected;
-  for (const LeaseHolderId id : holders) {
+  for (auto& [id, keys] : revocation.keys_by_holder) {
     const auto iterator = holders_.find(id);
     if (iterator == holders_.end()) continue;
     Holder& holder = *iterator->second;
     // A removed holder leaves its id in the keys, and can return with it.
-    if (holder.key_count > 0) --holder.key_count;
-    holder.send_recalls({holder.recalls.epoch, holder.get_recall_count(), {key}});
-    holder.recalls.keys.push_back(key);
-    ++queued_recall_count_;
+    holder.key_count -= std::min(holder.key_count, keys.size());
+    record_coverage("lease.recall_batch_sent");
+    holder.send_recalls({holder.recalls.epoch, holder.get_recall_count(), keys});
+    queued_recall_count_ += keys.size();
+    std::ranges::move(keys, std::back_inserter(holder.recalls.keys));
     const bool is_idle = holder.expiry <= get_loop().get_time();
     if (!is_idle) expected.push_back({iterator->second, holder.get_recall_count(), holder.expiry});
     if ((is_idle && holder.recalls.keys.size() > kMaximumRecallsOfIdleHolder) ||
@@ -354,20 +393,24 @@ void LeaseBroker::recall_from_holders(LeaseKey key, const absl::btree_set<LeaseH
     }
   }
   if (!expected.empty() && !is_bug_planted("lease.gateway_skips_wait"))
-    tasks_.spawn_task(wait_for_acknowledgments(std::move(key), std::move(expected)));
+    tasks_.spawn_task(wait_for_acknowledgments(std::move(revocation.keys), std::move(expected)));
 }
 
-Task<> LeaseBroker::wait_for_acknowledgments(LeaseKey key,
+Task<> LeaseBroker::wait_for_acknowledgments(std::vector<LeaseKey> keys,
                                              std::vector<ExpectedAcknowledgment> expected) {
-  const auto revocation = revocations_.emplace(std::move(key), Future<rpc::Empty>());
+  const Future<rpc::Empty> completion;
+  std::vector<decltype(revocations_)::iterator> revocations;
+  revocations.reserve(keys.size());
+  for (LeaseKey& key : keys)
+    revocations.push_back(revocations_.emplace(std::move(key), completion));
   for (const auto& [holder, recall_count, expiry] : expected) {
     while (holder->acknowledged_count < recall_count && get_loop().get_time() < expiry) {
       if (!co_await holder->acknowledgments.wait_for(expiry - get_loop().get_time()))
         record_coverage("lease.holder_expiry_awaited");
     }
   }
-  revocation->second.set_value({});
-  revocations_.erase(revocation);
+  completion.set_value({});
+  for (const auto revocation : revocations) revocations_.erase(revocation);
 }
 
 void LeaseBroker::record_value_use(const LeaseKey& key, HeldKey& held) {
@@ -407,9 +450,10 @@ void LeaseBroker::evict_keys() {
         absl::erase_if(held.holders, [this](LeaseHolderId id) { return !holders_.contains(id); });
     if (const LeaseHolderId holder = choose_evicted_holder(); held.holders.erase(holder) > 0) {
       record_coverage("lease.evicted_by_broker");
-      recall_from_holders(key, {holder});
+      recall_from_holders({.keys = {key}, .keys_by_holder = {{holder, {key}}}, .grant_count = 1});
     }
-    if (held.holders.empty() && key.scope != LeaseScope::kSubtree) revoke_key(key);
+    if (Revocation unused; held.holders.empty() && key.scope != LeaseScope::kSubtree)
+      remove_key(last_evicted_key_, unused);
   }
 }
 

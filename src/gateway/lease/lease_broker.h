@@ -104,6 +104,21 @@ class LeaseBroker {
     TimePoint expiry;
   };
 
+  // From `begin` to before `end`. By default, all keys.
+  struct KeyRange {
+    [[nodiscard]] bool is_before_end(const LeaseKey& key) const { return !end || key < *end; }
+
+    LeaseKey begin;
+    std::optional<LeaseKey> end;
+  };
+
+  // Keys that have been taken from holders, which each get one message.
+  struct Revocation {
+    std::vector<LeaseKey> keys;
+    absl::btree_map<LeaseHolderId, std::vector<LeaseKey>> keys_by_holder;
+    size_t grant_count = 0;
+  };
+
   static constexpr size_t kRecallBucketCount = 1024;
 
   [[nodiscard]] Holder* find_holder(LeaseHolder holder) const;
@@ -112,12 +127,15 @@ class LeaseBroker {
   Task<Result<rpc::Empty>> serve_recall(metadata::RecallKeyRequest request);
   Task<Result<std::vector<LeaseKey>>> list_held_keys(metadata::ListHeldKeysRequest request);
   Task<Status> wait_for_ended_incarnation(metadata::BrokerIncarnation incarnation);
-  // Waits for the revocations of `key` that are in progress, or for all if it is null.
-  Task<> wait_for_revocations(const LeaseKey* key);
-  void revoke_key(LeaseKey key);
-  // Requires that `holders` were just removed from HeldKey::holders.
-  void recall_from_holders(LeaseKey key, const absl::btree_set<LeaseHolderId>& holders);
-  Task<> wait_for_acknowledgments(LeaseKey key, std::vector<ExpectedAcknowledgment> expected);
+  // Waits for the revocations of the keys in `range` that are in progress.
+  Task<> wait_for_revocations(KeyRange range);
+  // Between its batches, the lane serves requests and empties its send buffers.
+  Task<> revoke_keys(KeyRange range);
+  void remove_key(const LeaseKey& key, Revocation& revocation);
+  // Requires that the holders of `revocation` were just removed from HeldKey::holders.
+  void recall_from_holders(Revocation revocation);
+  Task<> wait_for_acknowledgments(std::vector<LeaseKey> keys,
+                                  std::vector<ExpectedAcknowledgment> expected);
   void record_value_use(const LeaseKey& key, HeldKey& held);
   void evict_values();
   void evict_keys();
@@ -146,6 +164,8 @@ class LeaseBroker {
   size_t queued_recall_count_ = 0;
   TimePoint next_holder_removal_time_;
   absl::btree_map<LeaseKey, HeldKey> keys_;
+  // The number of keys_ that a shard has granted in a directory.
+  absl::btree_map<std::pair<ShardId, InodeId>, uint32_t> key_counts_;
   // The sum of the sizes of HeldKey::holders.
   size_t grant_count_ = 0;
   LeaseKey last_evicted_key_;

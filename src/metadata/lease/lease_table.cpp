@@ -31,8 +31,6 @@ struct LeasedDirectoryRow {
   bool has_broker_rows = false;
 };
 
-LeaseKey make_mark(const LeaseKey& key) { return {key.directory, key.scope}; }
-
 // A gateway uses these keys only for a holder, or with a confirmation that follows the read.
 bool is_client_key(const LeaseKey& key) {
   return key.scope == LeaseScope::kContent || key.scope == LeaseScope::kPath ||
@@ -150,14 +148,16 @@ Status LeaseTable::admit_change(const LeaseKeyList& keys) {
       record_coverage("lease.inherited_lease_awaited");
       must_wait = true;
     }
-    bool has_started_recall = false;
+    std::vector<LeaseKey> recalled_keys;
     for (auto state = granted_keys_.lower_bound(key);
          state != granted_keys_.end() && (state->first == key || make_mark(state->first) == key);
          ++state) {
-      has_started_recall |= start_recall(state->first, state->second);
+      if (!std::exchange(state->second.is_recalling, true)) recalled_keys.push_back(state->first);
       must_wait |= !is_bug_planted("lease.change_skips_recall");
     }
-    if (has_started_recall) extend_grant_backoff(key);
+    if (recalled_keys.empty()) continue;
+    start_recall(std::move(recalled_keys));
+    extend_grant_backoff(key);
   }
   if (must_wait) return make_error(ErrorCode::kConflict);
   return {};
@@ -181,10 +181,8 @@ bool LeaseTable::is_changing(const LeaseKey& key) {
          (has_changed && !should_force_path("lease.grant_after_change"));
 }
 
-bool LeaseTable::is_mark_used(const LeaseKey& mark, const LeaseKey* ignored_key) const {
-  auto state = granted_keys_.lower_bound(mark);
-  if (state != granted_keys_.end() && ignored_key != nullptr && state->first == *ignored_key)
-    ++state;
+bool LeaseTable::is_mark_used(const LeaseKey& mark) const {
+  const auto state = granted_keys_.lower_bound(mark);
   return (state != granted_keys_.end() && make_mark(state->first) == mark) ||
          inherited_marks_.contains(mark);
 }
@@ -213,38 +211,48 @@ void LeaseTable::evict_key() {
   if (state == granted_keys_.end()) state = granted_keys_.begin();
   if (state == granted_keys_.end()) return;
   last_evicted_key_ = state->first;
-  start_recall(state->first, state->second);
+  if (!std::exchange(state->second.is_recalling, true)) start_recall({state->first});
 }
 
-bool LeaseTable::start_recall(const LeaseKey& key, GrantedKey& state) {
-  if (std::exchange(state.is_recalling, true)) return false;
+void LeaseTable::start_recall(std::vector<LeaseKey> keys) {
   ++started_recall_count_;
-  leader_.spawn_task(run_recall(key));
-  return true;
+  if (leader_.get_router().get_map().feature_version >= kFeatureVersion5) {
+    leader_.spawn_task(run_recall(std::move(keys)));
+  } else {
+    for (LeaseKey& key : keys) leader_.spawn_task(run_recall({std::move(key)}));
+  }
 }
 
-Task<> LeaseTable::run_recall(LeaseKey key) {
+Task<> LeaseTable::run_recall(std::vector<LeaseKey> keys) {
   // Leaves the step that called start_recall.
   co_await sleep_for(Duration());
+  const LeaseKey mark = make_mark(keys.front());
+  const bool includes_named_keys = keys.size() > 1;
+  absl::flat_hash_set<BrokerIncarnation> visited_brokers;
   std::vector<Task<>> recalls;
-  for (const BrokerIncarnation incarnation : granted_keys_.at(key).brokers) {
-    if (const auto broker = brokers_.find(incarnation); broker != brokers_.end())
-      recalls.push_back(recall_from_broker(broker->second, key));
+  for (const LeaseKey& key : keys) {
+    for (const BrokerIncarnation incarnation : granted_keys_.at(key).brokers) {
+      if (!visited_brokers.insert(incarnation).second) continue;
+      if (const auto broker = brokers_.find(incarnation); broker != brokers_.end()) {
+        recalls.push_back(recall_from_broker(broker->second, includes_named_keys ? mark : key,
+                                             includes_named_keys));
+      }
+    }
   }
   co_await wait_for_all(std::move(recalls));
+  for (const LeaseKey& key : keys) granted_keys_.erase(key);
+  wake_waiters();
   static_cast<void>(
       co_await leader_.get_leadership().evaluate_step([&](storage::View& view) -> Status {
-        if (!is_mark_used(make_mark(key), &key)) view.erase_row(make_mark_row_key(key));
-        granted_keys_.erase(key);
+        if (!is_mark_used(mark)) view.erase_row(make_mark_row_key(mark));
         return {};
       }));
-  wake_waiters();
 }
 
-Task<> LeaseTable::recall_from_broker(BrokerId broker, LeaseKey key) {
+Task<> LeaseTable::recall_from_broker(BrokerId broker, LeaseKey key, bool includes_named_keys) {
   if (is_client_key(key) && drained_brokers_.contains(broker.incarnation)) co_return;
-  co_await call_or_fence_broker(broker, RecallKeyRequest{broker.incarnation, key},
-                                is_client_key(key));
+  co_await call_or_fence_broker(
+      broker, RecallKeyRequest{broker.incarnation, key, includes_named_keys}, is_client_key(key));
 }
 
 template <typename Request>
@@ -367,7 +375,7 @@ Task<> LeaseTable::adopt_inherited_keys(std::vector<BrokerId> brokers, Duration 
     // Each step is confirmed, so that thousands of them do not delay other commits.
     static_cast<void>(
         co_await leader_.get_leadership().execute_step([&](storage::View& view) -> Status {
-          if (!is_mark_used(mark, nullptr)) {
+          if (!is_mark_used(mark)) {
             view.erase_row(make_mark_row_key(mark));
           } else if (minimum_duration > Duration()) {
             view.put_row(make_mark_row_key(mark), LeasedDirectoryRow{true});

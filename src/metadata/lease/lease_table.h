@@ -69,14 +69,14 @@ class LeaseTable {
   };
 
   [[nodiscard]] bool is_changing(const LeaseKey& key);
-  [[nodiscard]] bool is_mark_used(const LeaseKey& mark, const LeaseKey* ignored_key) const;
+  [[nodiscard]] bool is_mark_used(const LeaseKey& mark) const;
   void expire_recent_changes(TimePoint now);
   void extend_grant_backoff(const LeaseKey& key);
   void evict_key();
-  // Returns false if the recall has already started.
-  bool start_recall(const LeaseKey& key, GrantedKey& state);
-  Task<> run_recall(LeaseKey key);
-  Task<> recall_from_broker(BrokerId broker, LeaseKey key);
+  // `keys` have one mark, and GrantedKey::is_recalling has just been set for each.
+  void start_recall(std::vector<LeaseKey> keys);
+  Task<> run_recall(std::vector<LeaseKey> keys);
+  Task<> recall_from_broker(BrokerId broker, LeaseKey key, bool includes_named_keys = false);
   // Returns an empty response if the broker was fenced instead, and its leases have ended. With
   // `awaits_only_holders`, the gateway itself may use its keys while it is in drained_brokers_.
   template <typename Request>
@@ -96,7 +96,7 @@ class LeaseTable {
   absl::flat_hash_map<BrokerIncarnation, BrokerId> brokers_;
   // Fenced, and without a holder whose lease is valid, but their last confirmation is recent.
   absl::flat_hash_set<BrokerIncarnation> drained_brokers_;
-  // The marks of earlier leaders, until their keys are adopted. A mark is a key without its name.
+  // The marks of earlier leaders, until their keys are adopted.
   absl::btree_set<LeaseKey> inherited_marks_;
   absl::flat_hash_map<LeaseKey, GrantBackoff> grant_backoffs_;
   absl::flat_hash_map<LeaseKey, uint32_t> pending_change_counts_;

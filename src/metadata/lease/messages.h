@@ -57,6 +57,9 @@ struct FenceBrokerRequest {
   bool awaits_only_holders = false;
 };
 
+// A mark is a key without its name.
+inline LeaseKey make_mark(const LeaseKey& key) { return {key.directory, key.scope}; }
+
 // Succeeds when neither the broker nor its clients use a key that it requested earlier.
 // Methods 420 to 423 were the leases of release 0.2.0.
 struct RecallKeyRequest {
@@ -65,6 +68,8 @@ struct RecallKeyRequest {
 
   BrokerIncarnation incarnation;
   LeaseKey key;
+  // Also recalls every named key whose mark is `key`. From feature version 5.
+  bool includes_named_keys = false;
 };
 
 // Sent by a new leader of `shard`. Returns the only keys from its predecessors that the broker and

@@ -103,6 +103,16 @@ LockClaims list_retry_queues(const Plan& plan) {
   return queues;
 }
 
+void erase_checked_parents(const Plan& plan, ParentCache& parents) {
+  const auto erase_parents = [&parents](const ParticipantPlan& steps) {
+    for (const Check& check : steps.checks) {
+      if (const auto* parent = std::get_if<CheckParent>(&check)) parents.erase(parent->directory);
+    }
+  };
+  erase_parents(plan.get_local_steps());
+  std::ranges::for_each(plan.get_remote_steps(), erase_parents);
+}
+
 }  // namespace
 
 Task<Result<ObservedEntry>> Planner::read_own_entry(HashedName name) {
@@ -241,10 +251,14 @@ Task<EncodedReply> run_planned_mutation(ShardLeader& leader, RequestId id, LockK
   Result<ProposedReply> proposal =
       co_await attempt_mutation(leader, id, age, plan_function, start_time, failed_plan);
   Backoff backoff(kFirstRetryDelay, kMaximumRetryDelay);
+  size_t stale_pointer_count = 0;
   while (has_error(proposal, ErrorCode::kConflict) && get_loop().get_time() < deadline) {
     record_coverage("metadata.plan_retried");
     const InodeId conflicting_inode(proposal.error().detail);
-    leader.get_lane().parent_cache.erase(conflicting_inode);
+    // A conflict names one stale pointer. A second one indicates more, as after a recursive chmod.
+    ParentCache& parents = leader.get_lane().parent_cache;
+    if (parents.erase(conflicting_inode) > 0 && ++stale_pointer_count > 1 && failed_plan)
+      erase_checked_parents(*failed_plan, parents);
     co_await sleep_for(Duration(get_loop().generate_random() % backoff.take_delay().count()));
     if (failed_plan) {
       if (LockClaims queues = list_retry_queues(*failed_plan);

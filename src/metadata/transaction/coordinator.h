@@ -31,6 +31,10 @@ class Plan {
   void discard_effects();
   // Returns the steps whose locks are held until the commit.
   [[nodiscard]] std::vector<const ParticipantPlan*> list_locked_steps() const;
+  [[nodiscard]] const ParticipantPlan& get_local_steps() const { return local_steps_; }
+  [[nodiscard]] const std::vector<ParticipantPlan>& get_remote_steps() const {
+    return remote_steps_;
+  }
 
  private:
   friend class Coordinator;

@@ -1,9 +1,12 @@
 // The locks of one shard leader. They order transactions; they are not file locks.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <array>
+#include <boost/intrusive/set.hpp>
 #include <compare>
 #include <cstdint>
 #include <utility>
@@ -73,6 +76,7 @@ enum class WaitPolicy : uint8_t {
 
 class LockHolder;
 
+// Each operation takes logarithmic time in the number of holders and waiters of a key.
 class LockTable {
  public:
   // True if an intent conflicts with `claim`, so that a committed change may not be stored yet.
@@ -85,20 +89,36 @@ class LockTable {
 
  private:
   friend class LockHolder;
-  using Holders = absl::InlinedVector<LockHolder*, 1>;
+  // One claim of a holder.
+  struct Claimant
+      : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>,
+                                        boost::intrusive::optimize_size<true>> {
+    LockHolder* holder = nullptr;
+  };
+  struct ClaimantAge {
+    using type = Age;  // NOLINT(readability-identifier-naming)
+    const Age& operator()(const Claimant& claimant) const;
+  };
+  // The oldest is first.
+  using ClaimantSet =
+      boost::intrusive::multiset<Claimant, boost::intrusive::key_of_value<ClaimantAge>>;
   struct Claimants {
-    Holders exclusive;
-    Holders shared;
+    ClaimantSet& get_set(LockMode mode, bool is_granted) {
+      return (is_granted ? granted : ungranted)[static_cast<size_t>(mode)];
+    }
+
+    // By LockMode.
+    std::array<ClaimantSet, 2> granted;
+    std::array<ClaimantSet, 2> ungranted;
   };
 
-  // Calls `visit` for each holder, granted or waiting, whose claim conflicts with `claim`.
-  template <typename Visitor>
-  void visit_conflicts(const LockClaim& claim, Visitor visit) const;
+  // Returns a conflicting intent whose number is at most `last_intent_number`, or nullptr.
   [[nodiscard]] LockHolder* find_intent(const LockClaim& claim, uint64_t last_intent_number) const;
 
   absl::flat_hash_map<LockKey, Claimants> claimants_;
+  // By claim and intent number.
+  absl::btree_map<std::pair<LockClaim, uint64_t>, LockHolder*> intents_;
   uint64_t last_intent_number_ = 0;
-  size_t intent_count_ = 0;
 };
 
 // A set of locks that is granted all at once and released on destruction.
@@ -128,13 +148,18 @@ class LockHolder {
  private:
   friend class LockTable;
 
-  void register_claims(LockClaims claims);
+  // Sorts `claims` into claims_, with one claim for each key.
+  void assign_claims(LockClaims claims);
+  void register_claims(bool is_granted);
+  void set_granted(bool is_granted);
   // Returns the holder to wait for, or nullptr if the claims can be granted.
   [[nodiscard]] Result<LockHolder*> find_blocker(WaitPolicy policy) const;
 
   LockTable& table_;
   Age age_;
   LockClaims claims_;
+  // One for each of claims_, while they are in the table.
+  absl::InlinedVector<LockTable::Claimant, 4> claimants_;
   bool is_granted_ = false;
   // 0 unless the holder is an intent.
   uint64_t intent_number_ = 0;

@@ -104,6 +104,24 @@ TEST_F(ContentionTest, LinkCountIncludesAMoveThatPrecedesACountedMkdir) {
   EXPECT_LE(wait_for_value(attributes).value().link_count, 3);
 }
 
+TEST_F(ContentionTest, MoveAfterARecursiveChmodNeedsFewAttempts) {
+  std::vector<InodeId> ancestors{kRootInode};
+  while (ancestors.size() <= 100)
+    ancestors.push_back(client_.create_directory(ancestors.back(), "level"));
+  const auto move_directory = [&](const std::string& name) {
+    client_.create_directory(kRootInode, name);
+    EXPECT_TRUE(is_ok(
+        client_.run_task(session_.rename_entry({}, {kRootInode, name}, {ancestors.back(), name}))));
+  };
+  move_directory("first");
+  for (const InodeId ancestor : ancestors)
+    ASSERT_TRUE(
+        is_ok(client_.run_task(session_.set_attributes({.inode = ancestor, .mode = 0775}))));
+  const uint64_t initial_count = get_coverage("metadata.plan_retried");
+  move_directory("second");
+  EXPECT_LE(get_coverage("metadata.plan_retried") - initial_count, 3);
+}
+
 TEST_F(ContentionTest, DirectoryMovesAcrossAtMost4096Levels) {
   InodeId parent = kRootInode;
   for (int level = 0; level < 4096; ++level) parent = client_.create_directory(parent, "level");

@@ -1,5 +1,7 @@
 #include "metadata/transaction/lock_table.h"
 
+#include <list>
+
 #include "runtime/task_scope.h"
 #include "support/simulated_test.h"
 
@@ -20,6 +22,32 @@ class LockTableTest : public SimulatedTest {
   }
   static Task<> store_status(Task<Status> task, std::optional<Status>& status) {
     status = co_await task;
+  }
+
+  static Task<> acquire_and_release(LockHolder& holder, LockClaim claim, size_t& grant_count) {
+    if (co_await acquire_claim(holder, claim, WaitPolicy::kWaitForAny)) ++grant_count;
+    holder.release_locks();
+  }
+  // Queues `waiter_count` claims behind an exclusive one, and every other of them is `odd_claim`.
+  Task<uint64_t> count_visits_per_waiter(int waiter_count, LockClaim odd_claim) {
+    const auto get_visit_count = [this] {
+      return simulator_.get_hooks().get_coverage_count("metadata.lock_claimant_visited");
+    };
+    const uint64_t initial_count = get_visit_count();
+    LockHolder first(table_, make_age(0));
+    first.restore_locks({kExclusiveClaim});
+    std::list<LockHolder> waiters;
+    size_t grant_count = 0;
+    TaskScope scope;
+    for (int index = 1; index <= waiter_count; ++index) {
+      scope.spawn_task(acquire_and_release(waiters.emplace_back(table_, make_age(index)),
+                                           index % 2 == 0 ? kExclusiveClaim : odd_claim,
+                                           grant_count));
+    }
+    first.release_locks();
+    co_await sleep_for(2s);
+    EXPECT_EQ(grant_count, waiter_count);
+    co_return (get_visit_count() - initial_count) / waiter_count;
   }
 
   LockTable table_;
@@ -70,6 +98,14 @@ CO_TEST_F(LockTableTest, WaitersAreGrantedInAgeOrder) {
   older.release_locks();
   co_await sleep_for(1ms);
   EXPECT_TRUE(younger_status.has_value() && younger_status->has_value());
+}
+
+CO_TEST_F(LockTableTest, VisitsPerWaiterAreLogarithmicInTheQueueLength) {
+  for (const LockClaim& odd_claim : {kExclusiveClaim, kSharedClaim}) {
+    const uint64_t short_queue_count = co_await count_visits_per_waiter(64, odd_claim);
+    EXPECT_GT(short_queue_count, 0);
+    EXPECT_LT(co_await count_visits_per_waiter(8000, odd_claim), 4 * short_queue_count);
+  }
 }
 
 CO_TEST_F(LockTableTest, ReaderWaitsOnlyForExclusiveIntentsThatPrecedeIt) {
