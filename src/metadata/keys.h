@@ -41,7 +41,7 @@ enum class Table : uint8_t {
   kChunkUse = 34,            // inode, chunk nonce with the block's parity as lowest bit: rpc::Empty
   kPendingErasure = 35,      // inode: BlockRange
   kWriteEpochs = 36,         // none: WriteEpochs
-  kFileLocks = 37,           // inode: LockList
+  kFileLocks = 37,           // inode, and a session if kDividedLocks has the inode: LockList
   kLockedInode = 38,         // session, inode: rpc::Empty
   kExtendedAttributes = 39,  // inode: ExtendedAttributeMap
   kReleasedChunk = 40,       // as kChunkUse: ChunkReference
@@ -52,6 +52,7 @@ enum class Table : uint8_t {
   kLastRewrite = 47,         // none: RewriteStamp
   kRewrite = 48,             // inode, random number: RewriteRow
   kChunkRecovery = 49,       // none: ChunkRecoveryRow
+  kDividedLocks = 58,        // inode: DividedLocksRow
   kSessionCounter = 64,      // none: uint64_t
   kSession = 65,             // session: SessionRow
   kExpiredSessions = 66,     // home shard: IntervalSet

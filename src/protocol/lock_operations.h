@@ -35,6 +35,8 @@ struct FileLock {
   [[nodiscard]] uint32_t get_reported_process_id() const {
     return process_id == kUnknownProcessId ? 0 : process_id;
   }
+
+  friend bool operator==(const FileLock&, const FileLock&) = default;
 };
 
 // Replaces the owner's locks in the range. Returns a conflicting lock, in which case nothing

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-
 #include "metadata/content/write_epochs.h"
 #include "metadata/lock/lock_reader.h"
 #include "metadata/lock/lock_reservations.h"
@@ -11,17 +9,6 @@
 #include "metadata/maintenance/release_auditor.h"
 
 namespace reelfs::metadata::file {
-
-// Wakes the requests that wait for a file lock. Inodes share signals, so a wakeup can be spurious.
-struct LockSignal {
-  void notify_change() {
-    ++change_count;
-    waiters.notify_all();
-  }
-
-  uint64_t change_count = 0;
-  WaitList waiters;
-};
 
 // What a shard leader keeps in memory for files.
 class LeaderState {
@@ -42,9 +29,8 @@ class LeaderState {
   ReleaseAuditor& get_auditor() { return auditor_; }
   LockReader& get_lock_reader() { return lock_reader_; }
   LockReservations& get_lock_reservations() { return lock_reservations_; }
-  LockSignal& get_lock_signal(InodeId inode) {
-    return lock_signals_[inode.value % lock_signals_.size()];
-  }
+  LockStore& get_lock_store() { return lock_store_; }
+  LockWaiters& get_lock_waiters() { return lock_waiters_; }
 
  private:
   LeaderContext& leader_;
@@ -54,10 +40,10 @@ class LeaderState {
   ContentMaintenance maintenance_;
   BackgroundEncoder encoder_;
   ChunkRecovery chunk_recovery_;
-  std::array<LockSignal, 64> lock_signals_;
-  LockReader lock_reader_{leader_};
-  LockReservations lock_reservations_{
-      leader_, [this](InodeId inode) { get_lock_signal(inode).notify_change(); }};
+  LockStore lock_store_{leader_};
+  LockWaiters lock_waiters_;
+  LockReader lock_reader_{leader_, lock_store_};
+  LockReservations lock_reservations_{leader_, lock_waiters_};
 };
 
 }  // namespace reelfs::metadata::file

@@ -42,7 +42,8 @@ std::optional<FileLock> find_conflicting_lock(const LockList& locks, const FileL
   return std::nullopt;
 }
 
-void apply_lock(LockList& locks, FileLock lock) {
+LockType apply_lock(LockList& locks, FileLock lock) {
+  LockType released_type = LockType::kUnlock;
   const FileLock requested = lock;
   LockList result;
   result.reserve(locks.size() + 2);
@@ -55,6 +56,7 @@ void apply_lock(LockList& locks, FileLock lock) {
       lock.first_byte = std::min(lock.first_byte, held.first_byte);
       lock.last_byte = std::max(lock.last_byte, held.last_byte);
     } else if (is_own && is_overlapping) {
+      if (held.type > lock.type) released_type = std::max(released_type, held.type);
       if (held.first_byte < requested.first_byte) {
         result.emplace_back(held).last_byte = requested.first_byte - 1;
       }
@@ -67,6 +69,7 @@ void apply_lock(LockList& locks, FileLock lock) {
   }
   if (lock.type != LockType::kUnlock) result.push_back(lock);
   locks = std::move(result);
+  return released_type;
 }
 
 }  // namespace reelfs::metadata::file

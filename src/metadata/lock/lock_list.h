@@ -15,7 +15,8 @@ using LockList = std::vector<FileLock>;
 [[nodiscard]] bool do_locks_conflict(const FileLock& held, const FileLock& lock);
 [[nodiscard]] std::optional<FileLock> find_conflicting_lock(const LockList& locks,
                                                             const FileLock& lock);
-// Replaces the owner's locks in the range of `lock`, splitting and merging as needed.
-void apply_lock(LockList& locks, FileLock lock);
+// Replaces the owner's locks in the range of `lock`, splitting and merging as needed. Returns
+// the strongest type that this has released or downgraded, or kUnlock.
+LockType apply_lock(LockList& locks, FileLock lock);
 
 }  // namespace reelfs::metadata::file

@@ -1,9 +1,8 @@
 #include "metadata/lock/lock_operations.h"
 
+#include "base/hash.h"
 #include "metadata/file/leader_state.h"
-#include "metadata/lock/lock_rows.h"
 #include "metadata/shard_leader.h"
-#include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::file {
 namespace {
@@ -22,21 +21,25 @@ Status check_lock(const FileLock& lock) {
       static_cast<int>(lock.type), static_cast<int>(lock.family), lock.first_byte, lock.last_byte);
 }
 
-LockReply change_lock(storage::View& view, const SetLockRequest& request, size_t lock_limit) {
+// Sets released.type to LockStore::Change::released_type.
+LockReply change_lock(storage::View& view, LockStore& store, const SetLockRequest& request,
+                      FileLock& released) {
   ASSIGN_OR_RETURN(InodeRow row, load_inode(view, request.inode));
-  LockList locks = row.was_ever_locked ? load_locks(view, request.inode) : LockList();
-  const std::optional<FileLock> conflict = find_conflicting_lock(locks, request.lock);
-  if (conflict && !is_bug_planted("file.ignore_lock_conflict")) return conflict;
-
-  const size_t old_count = locks.size();
-  apply_lock(locks, request.lock);
-  if (locks.size() > std::max(old_count, lock_limit)) {
-    return make_error(ErrorCode::kTooManyLocks, "inode {} has the maximum of {} locks",
-                      request.inode, lock_limit);
-  }
-  store_locks(view, request.lock.session, request.inode, locks);
+  ASSIGN_OR_RETURN(const LockStore::Change change,
+                   store.change_lock(view, request.inode, request.lock, row.was_ever_locked));
+  if (change.conflict) return change.conflict;
   if (!std::exchange(row.was_ever_locked, true)) view.put_row(make_inode_key(request.inode), row);
+  released.type = change.released_type;
   return std::nullopt;
+}
+
+// The waiters with one key have the same conflicts, unless their owners have locks on the inode.
+LockKey make_waiter_queue_key(InodeId inode, const FileLock& lock) {
+  const FileLock range{.family = lock.family,
+                       .first_byte = lock.first_byte,
+                       .last_byte = lock.last_byte,
+                       .process_id = is_nfs_lock(lock) ? kNfsProcessId : kUnknownProcessId};
+  return {LockScope::kPlanning, inode, compute_keyed_hash({}, encode_value(range))};
 }
 
 }  // namespace
@@ -49,15 +52,15 @@ Task<LockReply> set_lock(ShardLeader& leader, SetLockRequest request) {
   }
   LockReservations& reservations = leader.get_files().get_lock_reservations();
   co_await reservations.wait_for_nfs_reservations(request.inode, request.lock);
+  // The copy of the request that has made the change notifies the waiters.
+  FileLock released = request.lock;
+  released.type = LockType::kUnlock;
   LockReply reply =
       co_await leader.mutate_inode(request.id, request.inode, [&](storage::View& view) {
-        return change_lock(view, request, leader.get_options().files.lock_limit_per_inode);
+        return change_lock(view, leader.get_files().get_lock_store(), request, released);
       });
-  const bool is_applied = reply && !*reply;
-  reservations.end_reservations(request.inode, request.lock, is_applied);
-  if (is_applied && request.lock.type != LockType::kExclusive) {
-    leader.get_files().get_lock_signal(request.inode).notify_change();
-  }
+  reservations.end_reservations(request.inode, request.lock, /*is_granted=*/reply && !*reply);
+  leader.get_files().get_lock_waiters().notify_release(request.inode, released);
   co_return reply;
 }
 
@@ -65,22 +68,31 @@ Task<LockReply> test_lock(ShardLeader& leader, TestLockRequest request) {
   CO_RETURN_IF_ERROR(check_lock(request.lock));
   const TimePoint deadline =
       get_loop().get_time() + std::clamp(request.wait_timeout, Duration(), kMaximumLockWait);
-  LockSignal& signal = leader.get_files().get_lock_signal(request.inode);
-  LockReservations& reservations = leader.get_files().get_lock_reservations();
-  std::optional<FileLock> conflict;
+  LeaderState& files = leader.get_files();
+  const InodeId inode = request.inode;
+  const FileLock& lock = request.lock;
+  const uint64_t sequence = files.get_lock_waiters().issue_sequence();
+  LockHolder queue_position(leader.get_locks(), {.tie_breaker = sequence});
+  bool is_queued = false;
   while (true) {
-    const uint64_t change_count = signal.change_count;
-    CO_ASSIGN_OR_RETURN(std::shared_ptr<LockSnapshot> locks,
-                        co_await leader.get_files().get_lock_reader().read_locks(request.inode));
-    conflict = locks->find_conflict(request.lock, conflict);
+    std::optional<LockWaiters::Subscription> releases(std::in_place, files.get_lock_waiters(),
+                                                      inode, lock, sequence);
+    CO_ASSIGN_OR_RETURN(const LockTestResult test,
+                        co_await files.get_lock_reader().test_lock(inode, lock));
     const Duration remaining = deadline - get_loop().get_time();
     // Of waiters that exclude each other, all but one would only log a refusal.
     if (remaining <= Duration() ||
-        (!conflict && reservations.try_reserve_lock(request.inode, request.lock)))
-      co_return conflict;
-    locks.reset();
-    if (signal.change_count == change_count && !co_await signal.waiters.wait_for(remaining))
-      co_return conflict;
+        (!test.conflict && files.get_lock_reservations().try_reserve_lock(inode, lock)))
+      co_return test.conflict;
+    if (lock.type == LockType::kExclusive && !test.is_holder && !std::exchange(is_queued, true)) {
+      // A release wakes only the first of a queue. The others test again at their deadline.
+      releases.reset();
+      static_cast<void>(co_await queue_position.acquire_locks(
+          {{make_waiter_queue_key(inode, lock), LockMode::kExclusive}}, WaitPolicy::kWaitForAny,
+          remaining));
+    } else if (!co_await releases->wait_for_release(deadline)) {
+      co_return test.conflict;
+    }
   }
 }
 

@@ -1,40 +1,29 @@
 #include "metadata/lock/lock_reader.h"
 
-#include <algorithm>
-#include <tuple>
-
 #include "metadata/leader_context.h"
-#include "metadata/lock/lock_rows.h"
+#include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::file {
-namespace {
 
-auto get_lock_sort_key(const FileLock& lock) {
-  return std::tuple(lock.first_byte, lock.last_byte, lock.session, lock.owner, lock.family,
-                    lock.type, lock.process_id);
+Task<Result<LockTestResult>> LockReader::test_lock(InodeId inode, FileLock lock) {
+  const auto test = std::make_shared<LockTest>(LockTest{lock});
+  queued_tests_[inode].push_back(test);
+  CO_RETURN_IF_ERROR(co_await reads_.read_value(inode));
+  co_return test->result;
 }
 
-}  // namespace
-
-LockSnapshot::LockSnapshot(LockList locks) : sorted_locks_(std::move(locks)) {
-  std::ranges::sort(sorted_locks_, {}, get_lock_sort_key);
+Task<Status> LockReader::evaluate_tests(InodeId inode) {
+  const std::vector<std::shared_ptr<LockTest>> tests = std::move(queued_tests_[inode]);
+  queued_tests_.erase(inode);
+  co_return co_await leader_.read_inode(inode, [&](storage::View& view) -> Status {
+    RETURN_IF_ERROR(load_inode(view, inode));
+    const std::shared_ptr<const HeldLocks> locks = store_.load_held_locks(view, inode);
+    for (const std::shared_ptr<LockTest>& test : tests) {
+      record_coverage("file.lock_tested");
+      test->result = {locks->find_conflict(test->lock), locks->has_owner(test->lock)};
+    }
+    return {};
+  });
 }
-
-std::optional<FileLock> LockSnapshot::find_conflict(
-    const FileLock& lock, const std::optional<FileLock>& previous_conflict) const {
-  if (previous_conflict &&
-      std::ranges::binary_search(sorted_locks_, get_lock_sort_key(*previous_conflict), {},
-                                 get_lock_sort_key))
-    return previous_conflict;
-  return find_conflicting_lock(sorted_locks_, lock);
-}
-
-LockReader::LockReader(LeaderContext& leader)
-    : reads_([&leader](InodeId inode) {
-        return leader.read_inode(inode, [inode](storage::View& view) -> SharedSnapshot {
-          RETURN_IF_ERROR(load_inode(view, inode));
-          return std::make_shared<LockSnapshot>(load_locks(view, inode));
-        });
-      }) {}
 
 }  // namespace reelfs::metadata::file

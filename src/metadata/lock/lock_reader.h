@@ -1,41 +1,39 @@
-// Reads an inode's locks once for all requests that wait for them.
+// Reads an inode's locks once for all requests that test them.
 #pragma once
 
 #include <memory>
 
-#include "metadata/lock/lock_list.h"
+#include "metadata/lock/lock_store.h"
 #include "runtime/read_coalescer.h"
-
-namespace reelfs::metadata {
-class LeaderContext;
-}
 
 namespace reelfs::metadata::file {
 
-// The locks of an inode at one instant.
-class LockSnapshot {
- public:
-  explicit LockSnapshot(LockList locks);
-
-  // Takes logarithmic time if `previous_conflict` is still held.
-  [[nodiscard]] std::optional<FileLock> find_conflict(
-      const FileLock& lock, const std::optional<FileLock>& previous_conflict) const;
-
- private:
-  LockList sorted_locks_;
+struct LockTestResult {
+  std::optional<FileLock> conflict;
+  // The owner of the tested lock has a lock on the inode.
+  bool is_holder = false;
 };
 
 class LockReader {
  public:
-  using SharedSnapshot = Result<std::shared_ptr<LockSnapshot>>;
-
-  explicit LockReader(LeaderContext& leader);
+  LockReader(LeaderContext& leader, LockStore& store) : leader_(leader), store_(store) {}
 
   // Linearizable.
-  Task<SharedSnapshot> read_locks(InodeId inode) { return reads_.read_value(inode); }
+  Task<Result<LockTestResult>> test_lock(InodeId inode, FileLock lock);
 
  private:
-  ReadCoalescer<InodeId, SharedSnapshot> reads_;
+  struct LockTest {
+    FileLock lock;
+    LockTestResult result;
+  };
+
+  Task<Status> evaluate_tests(InodeId inode);
+
+  LeaderContext& leader_;
+  LockStore& store_;
+  // Those that the next read of the inode evaluates.
+  absl::flat_hash_map<InodeId, std::vector<std::shared_ptr<LockTest>>> queued_tests_;
+  ReadCoalescer<InodeId, Status> reads_{[this](InodeId inode) { return evaluate_tests(inode); }};
 };
 
 }  // namespace reelfs::metadata::file

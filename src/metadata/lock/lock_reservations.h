@@ -1,12 +1,7 @@
 // Lets the waiters for an inode's locks take them in the order of their requests.
 #pragma once
 
-#include <functional>
-#include <map>
-#include <utility>
-
-#include "metadata/lock/lock_list.h"
-#include "runtime/wait_list.h"
+#include "metadata/lock/lock_waiters.h"
 
 namespace reelfs::metadata {
 class LeaderContext;
@@ -18,9 +13,9 @@ namespace reelfs::metadata::file {
 // reservation is not a lock: it delays other requests, and never changes their results.
 class LockReservations {
  public:
-  // Calls `notify_waiters` when a reservation ends without a grant.
-  LockReservations(LeaderContext& leader, std::function<void(InodeId)> notify_waiters)
-      : leader_(leader), notify_waiters_(std::move(notify_waiters)) {}
+  // Notifies `waiters` when a reservation ends without a grant.
+  LockReservations(LeaderContext& leader, LockWaiters& waiters)
+      : leader_(leader), waiters_(waiters) {}
 
   // Fails if `lock` conflicts with a reservation.
   bool try_reserve_lock(InodeId inode, const FileLock& lock);
@@ -31,15 +26,11 @@ class LockReservations {
   void end_reservations(InodeId inode, const FileLock& lock, bool is_granted);
 
  private:
-  // The second element is unique.
-  using ReservationKey = std::pair<InodeId, uint64_t>;
-
-  [[nodiscard]] bool has_conflict(InodeId inode, const FileLock& lock, bool is_nfs_only) const;
-  Task<> expire_reservation(ReservationKey key);
+  Task<> expire_reservation(LockIndex::Entry reservation);
 
   LeaderContext& leader_;
-  std::function<void(InodeId)> notify_waiters_;
-  std::map<ReservationKey, FileLock> reservations_;
+  LockWaiters& waiters_;
+  LockIndex reservations_;
   uint64_t reservation_count_ = 0;
   WaitList delayed_requests_;
 };

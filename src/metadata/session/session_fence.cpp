@@ -1,7 +1,6 @@
 #include "metadata/session/session_fence.h"
 
 #include "metadata/leader_context.h"
-#include "metadata/lock/lock_rows.h"
 #include "raft/types.h"
 #include "runtime/backoff.h"
 #include "runtime/test_hooks.h"
@@ -149,8 +148,9 @@ Task<Status> SessionFence::purge_table(Table table, const IntervalSet& sessions,
         lock_holders = compute_union(lock_holders, {{session.value, session.value}});
       } else if (has_locks) {
         const InodeId inode(Key::parse_integer(row.key, 1));
-        file::release_session_locks(view, session, inode);
-        files_.get_lock_signal(inode).notify_change();
+        for (const FileLock& lock :
+             files_.get_lock_store().release_session_locks(view, session, inode))
+          files_.get_lock_waiters().notify_release(inode, lock);
       } else {
         view.erase_row(row.key);
       }

@@ -13,13 +13,18 @@ namespace reelfs::gateway {
 // Files are created in the root directory, so they are on kRootShard.
 class FileClusterTest : public SimulatedTest {
  protected:
+  static constexpr size_t kLockLimit = 8;
+
+  explicit FileClusterTest(size_t lock_limit = kLockLimit)
+      : cluster_(simulator_, make_cluster_options(lock_limit)) {}
+
   // Small limits, so that short tests reach compactions and deferred erasures.
-  static simulation::ClusterOptions make_cluster_options() {
+  static simulation::ClusterOptions make_cluster_options(size_t lock_limit = kLockLimit) {
     simulation::ClusterOptions options;
     options.node.metadata.files = {.compaction_extent_count = 8,
                                    .maximum_extent_count = 12,
                                    .erasure_block_count = 2,
-                                   .lock_limit_per_inode = 8};
+                                   .lock_limit_per_inode = lock_limit};
     return options;
   }
 
@@ -88,7 +93,7 @@ class FileClusterTest : public SimulatedTest {
     return simulator_.get_hooks().get_coverage_count(name);
   }
 
-  simulation::SimulatedCluster cluster_{simulator_, make_cluster_options()};
+  simulation::SimulatedCluster cluster_;
   client::Client client_{simulator_.get_test_process().get_network(),
                          {.addresses = {cluster_.get_address(NodeId(0))}}};
   client::Route route_;

@@ -68,6 +68,37 @@ CO_TEST_F(LockWaiterTest, WaitersAreAnsweredInTheOrderOfTheirRequests) {
   for (const Reply& reply : replies_) EXPECT_TRUE(is_ok(co_await reply.get_value()));
 }
 
+CO_TEST_F(LockWaiterTest, ReleaseWakesOnlyTheFirstWaitersOfItsRange) {
+  const InodeId inode = co_await create_file();
+  co_await start_waiters(inode, LockType::kExclusive);
+  const uint64_t initial_count = get_coverage_count("file.lock_tested");
+  for (const LockType type : {LockType::kExclusive, LockType::kUnlock})
+    co_await set_lock(inode, make_lock(0, type, 5));
+  co_await sleep_for(20ms);
+  EXPECT_EQ(get_coverage_count("file.lock_tested"), initial_count);
+  co_await set_lock(inode, make_lock(0, LockType::kUnlock));
+  co_await sleep_for(20ms);
+  EXPECT_EQ(count_replies(), 1);
+  EXPECT_EQ(get_coverage_count("file.lock_tested") - initial_count, 2);
+  for (const Reply& reply : replies_) EXPECT_TRUE(is_ok(co_await reply.get_value()));
+}
+
+CO_TEST_F(LockWaiterTest, UpgradeOvertakesAWaiterThatItsSharedLockBlocks) {
+  const InodeId inode = co_await create_file();
+  for (const uint64_t owner : {1, 2}) co_await set_lock(inode, make_lock(owner, LockType::kShared));
+  for (const uint64_t owner : {3, 1}) {
+    replies_.push_back(start_on_loop(
+        simulator_.get_test_process().get_main_loop(),
+        send_request(TestLockRequest{inode, make_lock(owner, LockType::kExclusive), 1s})));
+    co_await sleep_for(20ms);
+  }
+  co_await set_lock(inode, make_lock(2, LockType::kUnlock));
+  co_await sleep_for(20ms);
+  EXPECT_TRUE(replies_[1].is_ready());
+  EXPECT_FALSE((co_await replies_[1].get_value()).value());
+  EXPECT_TRUE((co_await replies_[0].get_value()).value());
+}
+
 CO_TEST_F(LockWaiterTest, ReleaseAnswersAllSharedWaiters) {
   const InodeId inode = co_await create_file();
   co_await start_waiters(inode, LockType::kShared);
