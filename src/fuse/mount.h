@@ -23,7 +23,7 @@ struct MountOptions {
   bool runs_in_foreground = false;
   // How many unused inodes the kernel may cache, with their pages; see node_eviction.h.
   size_t cached_inode_limit = 250'000;
-  KernelCacheMode kernel_cache_mode = KernelCacheMode::kNames;
+  KernelCacheMode kernel_cache_mode = KernelCacheMode::kChecked;
   // How long to try to reach the cluster before the mount fails.
   Duration connect_timeout = 30s;
 };

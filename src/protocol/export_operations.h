@@ -32,6 +32,10 @@ struct OpenDirectoryRequest {
   RequestCapabilities capabilities;
 };
 
+// For this long after a mount has sent a check that an export is writable, its kernel may answer
+// access(2) from cached attributes. The change to a read-only export outlasts it.
+inline constexpr Duration kWriteAccessLifetime = 7s;
+
 struct RootSquashing {
   // See CreateSessionResponse.
   bool squashes_root = false;

@@ -107,6 +107,7 @@ void add_mount_command(CLI::App& app) {
                   "idle; 0 saves power")
       ->capture_default_str();
   const std::map<std::string, fuse::KernelCacheMode> cache_modes = {
+      {"checked", fuse::KernelCacheMode::kChecked},
       {"full", fuse::KernelCacheMode::kFull},
       {"names", fuse::KernelCacheMode::kNames},
       {"off", fuse::KernelCacheMode::kOff}};
@@ -116,10 +117,10 @@ void add_mount_command(CLI::App& app) {
           [arguments, cache_modes](const std::string& name) {
             arguments->options.kernel_cache_mode = cache_modes.at(name);
           },
-          "What the kernel may cache of leased directories: names and attributes, names, or "
-          "nothing")
+          "What the kernel may cache of leased directories: names and attributes with a check of "
+          "each private directory, the same with a check of the first, names, or nothing")
       ->check(CLI::IsMember(cache_modes))
-      ->default_str("names");
+      ->default_str("checked");
   command.add_flag("--kernel-cache")->description("Has no effect; accepted for old fstab entries");
   command
       .add_option("--cached-inodes", arguments->options.cached_inode_limit,

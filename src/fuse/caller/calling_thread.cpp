@@ -124,6 +124,13 @@ bool is_proc_of_own_namespace() {
 // walk.
 bool does_execve_block_inspection() { return is_kernel_older_than("5.7"); }
 
+// The result is valid until the next call.
+std::string_view read_system_call_file(pid_t thread_id) {
+  thread_local ThreadFileReader files("syscall", does_execve_block_inspection());
+  const std::string_view text = files.read_file(thread_id);
+  return text.substr(0, text.find('\n'));
+}
+
 bool is_preempted_in_user_mode(pid_t thread_id) {
   if (does_execve_block_inspection()) return false;
   std::string frames;
@@ -189,15 +196,18 @@ bool has_search_capability(pid_t thread_id) { return read_search_capability(thre
 bool lacks_search_capability(pid_t thread_id) { return read_search_capability(thread_id) == false; }
 
 Task<std::string> read_system_call(pid_t thread_id) {
-  thread_local ThreadFileReader system_call_files("syscall", does_execve_block_inspection());
   for (int inspection_count = 0; inspection_count < kMaximumInspectionCount; ++inspection_count) {
-    const std::string_view text = system_call_files.read_file(thread_id);
-    std::string description(text.substr(0, text.find('\n')));
+    std::string description(read_system_call_file(thread_id));
     if (is_in_32_bit_call(thread_id, description)) co_return "int80 " + description;
     if (description != "running") co_return description;
     co_await sleep_for(inspection_count * kInspectionDelayIncrement);
   }
   co_return std::string();
+}
+
+std::string poll_system_call(pid_t thread_id) {
+  const std::string_view description = read_system_call_file(thread_id);
+  return std::string(description == "running" ? "" : description);
 }
 
 std::string read_kernel_stack(pid_t thread_id) {

@@ -33,6 +33,10 @@ namespace reelfs::fuse {
 // if the thread cannot be inspected.
 Task<std::string> read_system_call(pid_t thread_id);
 
+// Like read_system_call, but returns an empty string instead of a wait. Its result can be that of a
+// 32-bit call for which may_be_32_bit_call is true.
+std::string poll_system_call(pid_t thread_id);
+
 // Returns the text of /proc/<thread_id>/stack, which only root may read, or an empty string. It is
 // incomplete unless read_system_call has succeeded during the thread's current request.
 std::string read_kernel_stack(pid_t thread_id);

@@ -31,6 +31,7 @@ class KernelStack {
     return is_permission_check() && (is_path_walk() || absl::StrContains(frames_, "chdir+") ||
                                      absl::StrContains(frames_, "sys_chroot+"));
   }
+  [[nodiscard]] bool is_in_fchdir() const { return absl::StrContains(frames_, "fchdir+"); }
   // fuse_getattr can end in a tail call, which leaves only the function that sends the request.
   [[nodiscard]] bool is_getattr_outside_walk() const {
     return (is_permission_check() || absl::StrContains(frames_, " fuse_getattr+") ||

@@ -155,6 +155,11 @@ bool SystemCall::needs_only_permissions() const {
                     SYS_statfs});
 }
 
+bool SystemCall::reads_acl_only_for_checks() const {
+  return is_stat() ||
+         (needs_only_permissions() && !is_one_of(number_, {SYS_getxattr, SYS_lgetxattr}));
+}
+
 bool SystemCall::creates_name() const {
   return is_one_of(number_, {SYS_mkdir, SYS_mkdirat, SYS_mknod, SYS_mknodat, SYS_link, SYS_linkat,
                              SYS_symlink, SYS_symlinkat});

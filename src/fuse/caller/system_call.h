@@ -54,6 +54,8 @@ class SystemCall {
   [[nodiscard]] bool releases_directories() const;
   // True if the call is known to use a directory's attributes only for permission checks.
   [[nodiscard]] bool needs_only_permissions() const;
+  // True if the call is known to read an access ACL only for permission checks.
+  [[nodiscard]] bool reads_acl_only_for_checks() const;
   // True if the call is known to follow a symbolic link in an intermediate or the last component.
   [[nodiscard]] bool follows_symlink(bool is_intermediate) const;
 

@@ -54,7 +54,7 @@ void convert_node_id(char* field) {
 }  // namespace
 
 bool BoundRoot::is_useful(const std::vector<std::string>& kernel_flags) {
-  return !is_kernel_older_than("7.0") &&
+  return !is_kernel_older_than("6.2") &&
          std::ranges::none_of(kernel_flags,
                               [](const std::string& flag) { return flag.starts_with("fsname="); });
 }

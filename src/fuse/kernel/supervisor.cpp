@@ -11,6 +11,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/sysmacros.h>
+#include <sys/timerfd.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -38,12 +39,13 @@ struct SupervisorMemory {
 
 namespace {
 
-constexpr Duration kSupervisorPollInterval = FillTracker::kMaximumFillDuration;
+// Without a fill, the process wakes only to show that it runs, and to check the daemon.
+constexpr Duration kIdlePollInterval = 250ms;
 constexpr Duration kLateFillPollInterval = 2ms;
 // A supervisor that has not run for this long is killed, stopped or starved.
-constexpr Duration kMaximumSupervisorDelay = FillTracker::kMinimumRemainingLease / 2;
+constexpr Duration kMaximumSupervisorDelay = kIdlePollInterval + 50ms;
 // Reading the status costs twice as much as the rest of a poll.
-constexpr uint64_t kPollsPerStatusRead = 10;
+constexpr uint64_t kPollsPerStatusRead = 2;
 constexpr size_t kDaemonStatusCapacity = size_t{16} << 10;
 
 Result<FileDescriptor> open_abort_file(dev_t device) {
@@ -95,6 +97,7 @@ struct SupervisorFiles {
   int abort;
   int daemon_status;
   int exit_pipe;
+  int fill_timer;
 };
 
 // close_range needs Linux 5.9.
@@ -115,7 +118,7 @@ void close_other_descriptors(std::initializer_list<int> kept_descriptors) {
   // Killing the daemon by its name must leave this process running.
   prctl(PR_SET_NAME, "fuse-supervisor");
   close_other_descriptors({files.device, files.abort, files.daemon_status, files.exit_pipe,
-                           fence_process.get_descriptor()});
+                           files.fill_timer, fence_process.get_descriptor()});
   raise_supervisor_priority();
   // Loads and locks the pages of that function.
   send_attribute_invalidation(files.device, FUSE_ROOT_ID);
@@ -125,11 +128,17 @@ void close_other_descriptors(std::initializer_list<int> kept_descriptors) {
        ++poll_index) {
     const auto now = SupervisorMemory::Clock::now();
     memory.last_poll_time = now;
-    const bool is_late = now >= memory.fill_deadline.load();
+    const SupervisorMemory::Clock::time_point deadline = memory.fill_deadline;
+    const bool is_late = now >= deadline;
     if (is_late) send_attribute_invalidation(files.device, memory.fill_node);
-    const Duration interval = is_late ? kLateFillPollInterval : kSupervisorPollInterval;
-    pollfd exit_event{.fd = files.exit_pipe};
-    if (poll(&exit_event, 1, static_cast<int>(interval / 1ms)) == 1) break;
+    const Duration interval = is_late ? kLateFillPollInterval
+                                      : std::min<Duration>(deadline - now, kIdlePollInterval) + 1ms;
+    std::array<pollfd, 2> events = {{{files.exit_pipe}, {files.fill_timer, POLLIN}}};
+    poll(events.data(), events.size(), static_cast<int>(interval / 1ms));
+    if (events[0].revents != 0) break;
+    uint64_t expiry_count = 0;
+    if (events[1].revents != 0)
+      std::ignore = read(files.fill_timer, &expiry_count, sizeof(expiry_count));
   }
   if (!memory.is_abort_enabled) _exit(EXIT_SUCCESS);
   // A killed fill thread still applies the reply that it has received.
@@ -159,6 +168,8 @@ Status Supervisor::fork_process(int device_descriptor, dev_t device) {
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_system_error("create", "a pipe");
   const FileDescriptor read_end(pipe_ends[0]);
   exit_pipe_ = FileDescriptor(pipe_ends[1]);
+  fill_timer_ = FileDescriptor(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK));
+  if (!fill_timer_.is_open()) return make_system_error("create", "a timer");
   void* const address = mmap(nullptr, sizeof(SupervisorMemory), PROT_READ | PROT_WRITE,
                              MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) return make_system_error("map", "the supervisor's memory");
@@ -167,9 +178,9 @@ Status Supervisor::fork_process(int device_descriptor, dev_t device) {
   const pid_t child = fork();
   if (child < 0) return make_system_error("fork", "the supervisor");
   if (child == 0)
-    run_supervisor(
-        {device_descriptor, abort_file.get_value(), status_file.get_value(), read_end.get_value()},
-        *memory_, fence_process_);
+    run_supervisor({device_descriptor, abort_file.get_value(), status_file.get_value(),
+                    read_end.get_value(), fill_timer_.get_value()},
+                   *memory_, fence_process_);
   // Killing the daemon's process group must leave the child running.
   setpgid(child, child);
   process_id_ = child;
@@ -194,7 +205,14 @@ bool Supervisor::permits_attribute_timeouts() {
 
 void Supervisor::begin_fill(KernelNodeId node) {
   memory_->fill_node = node.value;
-  memory_->fill_deadline = SupervisorMemory::Clock::now() + FillTracker::kMaximumFillDuration;
+  const auto deadline = SupervisorMemory::Clock::now() + FillTracker::kMaximumFillDuration;
+  memory_->fill_deadline = deadline;
+  // The process reads that deadline after an expiry that is still to come.
+  if (SupervisorMemory::Clock::now() < fill_timer_expiry_) return;
+  fill_timer_expiry_ = deadline;
+  const Duration time = deadline.time_since_epoch();
+  const itimerspec setting{.it_value = {time / 1s, (time % 1s).count()}};
+  timerfd_settime(fill_timer_.get_value(), TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 
 void Supervisor::end_fill() {

@@ -58,6 +58,9 @@ class Supervisor {
   SupervisorMemory* memory_ = nullptr;
   // Its close wakes the process.
   FileDescriptor exit_pipe_;
+  // Wakes the process for the deadline of a fill.
+  FileDescriptor fill_timer_;
+  KernelTime fill_timer_expiry_ = KernelTime::min();
   SuspendGuard suspend_guard_;
 };
 

@@ -2,12 +2,13 @@
 
 #include "fuse/mount_point.h"
 #include "fuse/mount_state.h"
+#include "protocol/export_operations.h"
 
 namespace reelfs::fuse {
 namespace {
 
 // Each check is a request to the shard of the export's root.
-constexpr Duration kWriteAccessCheckInterval = 5s;
+constexpr Duration kWriteAccessCheckInterval = kWriteAccessLifetime - 2 * kLeaseDuration;
 
 // The options of the superblock are the last field.
 bool is_superblock_read_only(dev_t device) {
@@ -17,6 +18,14 @@ bool is_superblock_read_only(dev_t device) {
 
 }  // namespace
 
+bool ExportAccessWatcher::permits_attribute_timeouts() const {
+  client::Session& session = *state_.sessions.find_current_session();
+  const client::SessionLease& lease = session.get_cache().get_lease();
+  // Before feature version 5, which adds the registration, a change of exports need not wait.
+  return !session.may_have_export() ||
+         (lease.get_registration() && lease.get_expiry() <= agreement_expiry_);
+}
+
 void ExportAccessWatcher::start_check_if_due() {
   if (get_loop().get_time() < next_check_time_) return;
   next_check_time_ = TimePoint::max();
@@ -25,12 +34,13 @@ void ExportAccessWatcher::start_check_if_due() {
 
 void ExportAccessWatcher::record_refusal() {
   ++refusal_count_;
-  is_write_refused_ = true;
+  agreement_expiry_ = TimePoint::min();
   state_.kernel_cache.start_attribute_invalidations();
 }
 
 Task<> ExportAccessWatcher::check_write_access() {
   const std::shared_ptr<client::Session> session = state_.sessions.find_current_session();
+  const TimePoint send_time = get_loop().get_time();
   if (session && session->may_have_export()) {
     const uint64_t refusal_count = refusal_count_;
     const Status access = co_await session->check_access({}, kRootInode, kAccessWrite);
@@ -41,9 +51,12 @@ Task<> ExportAccessWatcher::check_write_access() {
                                         std::bind_front(is_superblock_read_only, state_.device));
       if (!is_agreed) record_refusal();
     }
-    if (is_agreed && refusal_count == refusal_count_) is_write_refused_ = false;
+    if (is_agreed && refusal_count == refusal_count_)
+      agreement_expiry_ = send_time + kWriteAccessLifetime;
+    // This shows whether the credential has an export.
+    static_cast<void>(co_await session->refresh_root_squashing());
   }
-  next_check_time_ = get_loop().get_time() + kWriteAccessCheckInterval;
+  next_check_time_ = send_time + kWriteAccessCheckInterval;
 }
 
 }  // namespace reelfs::fuse

@@ -1,5 +1,6 @@
 // The kernel answers access(2) from cached attributes. So directories get no attribute timeouts
-// while the export is read-only and the kernel's file system is not.
+// while the export is read-only and the kernel's file system is not. None outlasts the
+// kWriteAccessLifetime of the last check.
 #pragma once
 
 #include "runtime/task_scope.h"
@@ -12,7 +13,8 @@ class ExportAccessWatcher {
  public:
   explicit ExportAccessWatcher(MountState& state) : state_(state) {}
 
-  [[nodiscard]] bool permits_attribute_timeouts() const { return !is_write_refused_; }
+  // Requires a session. The result covers timeouts that end within its lease.
+  [[nodiscard]] bool permits_attribute_timeouts() const;
   // Asks the servers in the background, unless the last time was recent.
   void start_check_if_due();
   // The servers have refused a request of the kernel with kReadOnly.
@@ -23,7 +25,7 @@ class ExportAccessWatcher {
   Task<> check_write_access();
 
   MountState& state_;
-  bool is_write_refused_ = false;
+  TimePoint agreement_expiry_ = TimePoint::min();
   uint64_t refusal_count_ = 0;
   // The maximum during a check.
   TimePoint next_check_time_ = TimePoint::min();

@@ -3,7 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/fsuid.h>
 #include <sys/mount.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -168,6 +170,15 @@ Status FillThread::open_clone() {
   return {};
 }
 
+// Another user than root has no capability for files. A failure only costs requests.
+void FillThread::switch_user(UserId user) {
+  if (std::exchange(user_, user) == user || geteuid() != 0) return;
+  // The change disables core dumps of the whole process. No check of ptrace uses this user id.
+  const int dump_mode = prctl(PR_GET_DUMPABLE);
+  setfsuid(user.value);
+  prctl(PR_SET_DUMPABLE, dump_mode);
+}
+
 // Each call resolves one component, so that nothing but the scheduler delays its return.
 void FillThread::walk_sorted_paths(const std::vector<FillPath>& paths) {
   // The start of the previous path, and as many of its components as could be opened.
@@ -180,18 +191,22 @@ void FillThread::walk_sorted_paths(const std::vector<FillPath>& paths) {
       nodes.resize(std::min(nodes.size(), shared_count + 1));
     } else {
       nodes.clear();
+      switch_user(kRootUser);
       nodes.push_back(path.start == kRootNode
                           ? FileDescriptor(fcntl(clone_.get_value(), F_DUPFD_CLOEXEC, 0))
                           : open_node_in_clone(clone_, path.start, mount_.node_generation));
     }
     previous = &path;
     while (nodes.back().is_open() && nodes.size() <= path.names.size()) {
-      const int node = openat(nodes.back().get_value(), path.names[nodes.size() - 1].c_str(),
-                              O_PATH | O_NOFOLLOW | O_CLOEXEC);
+      const auto& [name, user] = path.names[nodes.size() - 1];
+      switch_user(user);
+      const int node =
+          openat(nodes.back().get_value(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC);
       is_return_expected_ = false;
       nodes.emplace_back(node);
     }
     if (nodes.back().is_open() && path.moved_child) {
+      switch_user(kRootUser);
       moved_child_ = path.moved_child->value;
       // Unlike rmdir, this takes the lock on a read-only mount too.
       mkdirat(nodes.back().get_value(), ".reelfs-lock", 0);
@@ -204,6 +219,7 @@ void FillThread::walk_sorted_paths(const std::vector<FillPath>& paths) {
     is_in_statx_ = false;
     is_return_expected_ = false;
   }
+  switch_user(kRootUser);
 }
 
 }  // namespace reelfs::fuse

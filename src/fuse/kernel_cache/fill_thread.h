@@ -19,10 +19,18 @@
 
 namespace reelfs::fuse {
 
+struct FillName {
+  std::string name;
+  // The user as which the thread searches the parent. The kernel reads no ACL for the owner.
+  UserId user;
+
+  friend auto operator<=>(const FillName&, const FillName&) = default;
+};
+
 struct FillPath {
   // Unless it is the root, it is opened by file handle, which ends its entry timeout.
   KernelNodeId start;
-  std::vector<std::string> names;
+  std::vector<FillName> names;
   // The last node also gets a getattr, unless its attributes are cached after its lookup.
   bool fills_attributes = false;
   // If it is set, the last node gets a lookup under its exclusive lock, which must fail.
@@ -67,6 +75,7 @@ class FillThread {
   void run_thread();
   Status open_clone();
   void close_clone();
+  void switch_user(UserId user);
   void walk_sorted_paths(const std::vector<FillPath>& paths);
 
   const OwnMount mount_;
@@ -92,6 +101,7 @@ class FillThread {
   FileDescriptor clone_;
   FileDescriptor mount_table_;
   bool can_open_handles_ = false;
+  UserId user_ = kRootUser;
 };
 
 }  // namespace reelfs::fuse

@@ -160,7 +160,9 @@ std::optional<KernelCache::LeasedValue> KernelCache::find_cacheable_entry(
   value.is_distinct_child =
       !node.directory ||
       !continues_private_parent(get_permissions(value.attributes), lookup->directory_permissions);
-  if (has_denied_thread(state_.nodes.get_directory(name.parent)) ||
+  KernelDirectory& parent = state_.nodes.get_directory(name.parent);
+  // A thread that has found the attributes valid can be preempted before it needs the ACL.
+  if (has_denied_thread(parent) || (parent.withholds_acl && !can_check_by_acl_reads(name.parent)) ||
       (value.is_distinct_child && !may_cache_distinct_child(name.parent))) {
     return std::nullopt;
   }
@@ -170,10 +172,9 @@ std::optional<KernelCache::LeasedValue> KernelCache::find_cacheable_entry(
 // An attribute timeout of the private directory `id` saves more requests, if it can get one.
 bool KernelCache::may_cache_distinct_child(KernelNodeId id) const {
   const KernelNode& node = state_.nodes.get_node(id);
+  if (mode_ != KernelCacheMode::kFull || node.directory->withholds_acl) return true;
   if (node.directory->attribute_timeout_end >= read_kernel_time()) return false;
-  if (mode_ != KernelCacheMode::kFull || id == kRootNode ||
-      node.directory->has_cached_distinct_child)
-    return true;
+  if (id == kRootNode || node.directory->has_cached_distinct_child) return true;
   const KernelNode* parent = state_.nodes.find_node(node.directory->location.parent);
   if (parent == nullptr) return false;
   const std::optional<Permissions>& permissions = node.permissions.get_last_permissions();
@@ -182,25 +183,41 @@ bool KernelCache::may_cache_distinct_child(KernelNodeId id) const {
          !continues_private_parent(*permissions, *parent_permissions);
 }
 
+bool KernelCache::can_check_by_acl_reads(KernelNodeId id) const {
+  const client::Session& session = *state_.sessions.find_current_session();
+  const Permissions* permissions = state_.nodes.get_node(id).permissions.find_unambiguous_acls();
+  return permissions != nullptr &&
+         do_acl_reads_show_searches(*permissions,
+                                    session.squashes_root() || session.may_have_export());
+}
+
 // The key of the name of `id` is among its path keys, and covers the permissions of its parent.
-bool KernelCache::may_skip_search_checks(KernelNodeId id, const Permissions& permissions,
-                                         const LeasedValues& values) const {
-  if (id == kRootNode) return !is_private_directory(permissions);
+KernelCache::SearchCheck KernelCache::select_search_check(KernelNodeId id,
+                                                          const Permissions& permissions,
+                                                          const LeasedValues& values) const {
   KernelDirectory& directory = state_.nodes.get_directory(id);
-  const std::optional<CachedLookup> lookup =
-      values.find_lookup(get_known_link(directory).entry, LeaseScope::kContent);
-  if (!lookup) return false;
-  // The reply to each lookup of an uncached name would end the timeout.
-  if (is_private_directory(lookup->directory_permissions) && !has_cacheable_name(id)) return false;
-  return !is_private_directory(permissions) ||
-         (continues_private_parent(permissions, lookup->directory_permissions) &&
-          !directory.has_cached_distinct_child && !has_denied_thread(directory));
+  bool continues_parent = false;
+  if (id != kRootNode) {
+    const std::optional<CachedLookup> lookup =
+        values.find_lookup(get_known_link(directory).entry, LeaseScope::kContent);
+    // The reply to each lookup of an uncached name would end the timeout.
+    if (!lookup || (is_private_directory(lookup->directory_permissions) && !has_cacheable_name(id)))
+      return SearchCheck::kGetattr;
+    continues_parent = continues_private_parent(permissions, lookup->directory_permissions);
+  }
+  if (!is_private_directory(permissions)) return SearchCheck::kNone;
+  if (has_denied_thread(directory) || has_retrying_thread(directory)) return SearchCheck::kGetattr;
+  if (mode_ == KernelCacheMode::kFull && continues_parent && !directory.has_cached_distinct_child &&
+      !directory.withholds_acl) {
+    return SearchCheck::kNone;
+  }
+  return can_check_by_acl_reads(id) ? SearchCheck::kAclRead : SearchCheck::kGetattr;
 }
 
 // A move of the directory recalls this key too, so it also covers the target of `..`.
 std::optional<KernelCache::LeasedValue> KernelCache::find_cacheable_attributes(
     KernelNodeId id) const {
-  if (mode_ != KernelCacheMode::kFull || !is_cacheable_directory(id)) return std::nullopt;
+  if (!caches_attributes(mode_) || !is_cacheable_directory(id)) return std::nullopt;
   const KernelNode& node = state_.nodes.get_node(id);
   const LeasedValues* values = find_leased_values();
   const CachedInode* cached =
@@ -214,14 +231,15 @@ std::optional<KernelCache::LeasedValue> KernelCache::find_cacheable_attributes(
       read_kernel_time() < attribute_suspension_end_ ||
       !export_access_.permits_attribute_timeouts())
     return std::nullopt;
-  if (!may_skip_search_checks(id, get_permissions(cached->attributes), *values))
-    return std::nullopt;
+  const SearchCheck check = select_search_check(id, get_permissions(cached->attributes), *values);
+  if (check == SearchCheck::kGetattr) return std::nullopt;
   std::optional<std::vector<LeaseKey>> path_keys = find_path_keys(id, *values);
   if (!path_keys || !state_.supervisor.permits_attribute_timeouts()) return std::nullopt;
   return LeasedValue{.node = id,
                      .key = {node.inode, LeaseScope::kContent},
                      .attributes = cached->attributes,
-                     .path_keys = std::move(*path_keys)};
+                     .path_keys = std::move(*path_keys),
+                     .needs_withheld_acl = check == SearchCheck::kAclRead};
 }
 
 // The kernel refuses a rename by its own ancestors of the directory at which a path starts. After
@@ -254,7 +272,7 @@ Task<KernelTime> KernelCache::suspend_all_attributes(Duration duration) {
 void KernelCache::start_attribute_invalidations() { start_invalidations({&kAllAttributesKey, 1}); }
 
 Task<> KernelCache::record_read_only_refusal() {
-  if (mode_ != KernelCacheMode::kFull) co_return;
+  if (!caches_attributes(mode_)) co_return;
   export_access_.record_refusal();
   co_await wait_for_invalidations();
 }
@@ -281,7 +299,7 @@ KernelCache::NodeUsage& KernelCache::get_usage(KernelNodeId id) {
 
 void KernelCache::record_use(KernelNodeId id, UseKind kind) {
   if (!fill_thread_ || mode_ == KernelCacheMode::kOff || due_nodes_.contains(id)) return;
-  if (mode_ == KernelCacheMode::kFull && !is_paused_) export_access_.start_check_if_due();
+  if (caches_attributes(mode_) && !is_paused_) export_access_.start_check_if_due();
   const TimePoint now = get_loop().get_time();
   TimePoint& last_use_time = get_usage(id).last_use_times[static_cast<size_t>(kind)];
   if (std::exchange(last_use_time, now) < now - kMaximumUseInterval) return;
@@ -316,7 +334,7 @@ Task<> KernelCache::run_fills() {
                         get_loop().get_time() + FillTracker::kMinimumRemainingLease) {
       continue;
     }
-    if (mode_ == KernelCacheMode::kFull && !is_paused_) export_access_.start_check_if_due();
+    if (caches_attributes(mode_) && !is_paused_) export_access_.start_check_if_due();
     std::vector<FillPath> paths;
     absl::flat_hash_set<KernelNodeId> cacheable_ids;
     for (const KernelNodeId id : ids) {
@@ -339,8 +357,9 @@ std::optional<FillPath> KernelCache::prepare_fill(
   if (may_have_unapplied_lookup(*node)) {
     path = {.start = node->directory->location.parent, .moved_child = id};
     if (!is_cacheable_directory(id) || !is_cacheable_directory(path.start)) return std::nullopt;
-  } else if (find_cacheable_attributes(id)) {
+  } else if (const std::optional<LeasedValue> attributes = find_cacheable_attributes(id)) {
     path.fills_attributes = true;
+    update_withheld_acl(id, *attributes);
     // The kernel keeps an ACL for as long as the attributes, whichever thread has read it.
     if (node->permissions.get_version() != PermissionVersion())
       state_.kernel.invalidate_attributes(id);
@@ -350,7 +369,11 @@ std::optional<FillPath> KernelCache::prepare_fill(
   while (cacheable_ids.contains(path.start) || has_cacheable_name(path.start)) {
     cacheable_ids.insert(path.start);
     const KernelName& name = state_.nodes.get_node(path.start).get_last_name();
-    path.names.push_back(name.name);
+    const KernelNode& parent = state_.nodes.get_node(name.parent);
+    const std::optional<Permissions>& permissions = parent.permissions.get_last_permissions();
+    path.names.push_back({name.name, parent.directory->withholds_acl && permissions
+                                         ? permissions->user
+                                         : kRootUser});
     path.start = name.parent;
   }
   if (path.names.empty() && !path.fills_attributes && !path.moved_child) return std::nullopt;
@@ -430,6 +453,14 @@ void KernelCache::serve_getattr(fuse_req_t handle, KernelNodeId id) {
   fuse_reply_attr(handle, &reply, timeout);
 }
 
+bool KernelCache::update_withheld_acl(KernelNodeId id, const LeasedValue& attributes) {
+  bool& withholds_acl = state_.nodes.get_directory(id).withholds_acl;
+  // No thread that still has to pass a public directory needs a check.
+  if (std::exchange(withholds_acl, attributes.needs_withheld_acl) || !withholds_acl) return true;
+  state_.kernel.invalidate_attributes(id);
+  return false;
+}
+
 double KernelCache::begin_fill(KernelNodeId id, const std::optional<LeasedValue>& entry,
                                std::optional<LeasedValue>& attributes) {
   KernelNode& node = state_.nodes.get_node(id);
@@ -438,6 +469,7 @@ double KernelCache::begin_fill(KernelNodeId id, const std::optional<LeasedValue>
     attributes.reset();
     if (entry) state_.kernel.invalidate_attributes(id);
   }
+  if (attributes && !update_withheld_acl(id, *attributes)) attributes.reset();
   if (!entry && !attributes) return 0;
   const bool may_move_directory = entry && node.directory;
   client::SessionLease& lease = state_.sessions.find_current_session()->get_cache().get_lease();

@@ -94,7 +94,12 @@ class KernelCache final : public client::DependentCache {
     std::optional<LeaseKey> search_key;
     // True for an entry in a private directory that does not continue that.
     bool is_distinct_child = false;
+    // True for attributes whose timeout requires KernelDirectory::withholds_acl.
+    bool needs_withheld_acl = false;
   };
+
+  // The request that shows a search of a directory.
+  enum class SearchCheck : uint8_t { kNone, kAclRead, kGetattr };
 
   struct NodeUsage {
     // Indexed by UseKind. After a fill, these are the ends of its timeouts.
@@ -122,8 +127,9 @@ class KernelCache final : public client::DependentCache {
       KernelNodeId id, const LeasedValues& values) const;
   // These two apply the rules of private_directory.h.
   [[nodiscard]] bool may_cache_distinct_child(KernelNodeId id) const;
-  [[nodiscard]] bool may_skip_search_checks(KernelNodeId id, const Permissions& permissions,
-                                            const LeasedValues& values) const;
+  [[nodiscard]] SearchCheck select_search_check(KernelNodeId id, const Permissions& permissions,
+                                                const LeasedValues& values) const;
+  [[nodiscard]] bool can_check_by_acl_reads(KernelNodeId id) const;
   [[nodiscard]] bool is_cacheable_directory(KernelNodeId id) const;
   [[nodiscard]] bool has_cacheable_name(KernelNodeId id) const;
 
@@ -133,6 +139,8 @@ class KernelCache final : public client::DependentCache {
   // `cacheable_ids` collects the nodes of a batch for which has_cacheable_name is true.
   std::optional<FillPath> prepare_fill(KernelNodeId id,
                                        absl::flat_hash_set<KernelNodeId>& cacheable_ids);
+  // Returns false if the kernel has had to drop the attributes of `id` and its ACL.
+  bool update_withheld_acl(KernelNodeId id, const LeasedValue& attributes);
   // Returns the timeout in seconds. `attributes` is reset unless it gets that timeout.
   double begin_fill(KernelNodeId id, const std::optional<LeasedValue>& entry,
                     std::optional<LeasedValue>& attributes);

@@ -9,10 +9,14 @@ enum class KernelCacheMode : uint8_t {
   kOff,
   // The names of directories and symbolic links.
   kNames,
-  // Also the attributes of directories, which halves the time of a render task. Off by default,
-  // because privileged callers then reach more (docs/linux-limits.md). Turn it on for a machine
-  // whose privileged processes are trusted, and which meets the assumptions in docs/guarantees.md.
+  // Also the attributes of directories. Each search of a private directory still sends a request.
+  kChecked,
+  // Only the search of the first private directory of a path does, which halves the time of a
+  // render task. Off by default, because privileged callers then reach more
+  // (docs/linux-limits.md). Turn it on for a machine whose privileged processes are trusted.
   kFull,
 };
+
+inline bool caches_attributes(KernelCacheMode mode) { return mode >= KernelCacheMode::kChecked; }
 
 }  // namespace reelfs::fuse

@@ -112,6 +112,10 @@ struct KernelDirectory {
   bool has_cached_distinct_child = false;
   // See has_denied_thread.
   std::vector<pid_t> denied_threads;
+  // The kernel has no cached ACL, and stores none; see withheld_acl.h.
+  bool withholds_acl = false;
+  // See has_retrying_thread.
+  std::vector<pid_t> retrying_threads;
   // See require_getattr.
   uint32_t required_getattr_count = 0;
   // The current series of getattrs for permission checks; see directory_attributes.h.

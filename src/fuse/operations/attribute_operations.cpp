@@ -12,6 +12,7 @@
 #include "fuse/page_cache/write_back.h"
 #include "fuse/permissions/acl_attributes.h"
 #include "fuse/permissions/squashed_access.h"
+#include "fuse/permissions/withheld_acl.h"
 #include "fuse/relocation/moved_directory.h"
 
 namespace reelfs::fuse {
@@ -189,19 +190,35 @@ Task<Status> serve_get_extended_attribute(Request& request, KernelNodeId node, s
   co_return Status();
 }
 
+bool is_acl_withheld(const MountState& state, KernelNodeId node, AclKind kind) {
+  const KernelDirectory* directory = state.nodes.find_directory_state(node);
+  return kind == AclKind::kAccess && directory != nullptr && directory->withholds_acl;
+}
+
 Task<Status> serve_get_acl(Request& request, KernelNodeId node, AclKind kind, size_t capacity) {
-  const Result<std::string> value = co_await read_current_acl(request, node, kind);
-  reply_with_value(request.take_handle(), value, capacity);
+  MountState& state = request.get_state();
+  std::optional<Result<std::string>> value;
+  if (is_acl_withheld(state, node, kind)) {
+    CO_RETURN_IF_ERROR(co_await serve_acl_check(request, node));
+    if (request.is_answered()) co_return Status();
+    value = find_known_acl(state, node, kind);
+  }
+  if (!value) value = co_await read_current_acl(request, node, kind);
+  if (is_acl_withheld(state, node, kind)) state.kernel.invalidate_attributes(node);
+  reply_with_value(request.take_handle(), *value, capacity);
   co_return Status();
 }
 
 // Path walks send this request for most directories, so it rarely starts an operation.
 void dispatch_get_acl(fuse_req_t handle, KernelNodeId node, AclKind kind, size_t capacity) {
-  if (const auto value = find_known_acl(get_mount_state(handle), node, kind)) {
+  MountState& state = get_mount_state(handle);
+  if (is_acl_withheld(state, node, kind)) {
+    if (try_reply_to_acl_check(state, handle, node)) return;
+  } else if (const auto value = find_known_acl(state, node, kind)) {
     reply_with_value(handle, *value, capacity);
-  } else {
-    dispatch_request(handle, serve_get_acl, node, kind, capacity);
+    return;
   }
+  dispatch_request(handle, serve_get_acl, node, kind, capacity);
 }
 
 Task<Status> serve_list_extended_attributes(Request& request, KernelNodeId node, size_t capacity) {

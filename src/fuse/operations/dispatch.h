@@ -21,6 +21,19 @@ inline MountState& get_mount_state(fuse_req_t handle) {
   return KernelConnection::get_state(fuse_req_userdata(handle));
 }
 
+// Each permission check of the kernel begins with a getattr, unless its directory has an attribute
+// timeout. The daemon's own walks can hold the kernel's locks.
+inline bool may_begin_permission_check(const MountState& state, const fuse_in_header& header) {
+  if (header.opcode != FUSE_LOOKUP && header.opcode != FUSE_OPENDIR &&
+      header.opcode != FUSE_GETXATTR) {
+    return header.opcode == FUSE_GETATTR;
+  }
+  const KernelDirectory* directory = state.nodes.find_directory_state(KernelNodeId(header.nodeid));
+  return directory != nullptr &&
+         directory->attribute_timeout_end > read_kernel_time() - kLeaseDuration &&
+         !is_own_thread(static_cast<pid_t>(header.pid));
+}
+
 template <typename Operation, typename... Arguments>
 Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
                      Arguments... arguments) {
@@ -49,8 +62,8 @@ Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
       status = co_await state.killed_callers.watch_operation(
           request, has_caller, state.snapshot_epochs.check_node(*request.get_session(), node_id));
     }
-    // Each permission check of the kernel begins with a getattr.
-    if (status && opcode == FUSE_GETATTR && (header.uid == 0 || header.gid == 0)) {
+    if (status && (header.uid == 0 || header.gid == 0) &&
+        may_begin_permission_check(state, header)) {
       status = co_await state.killed_callers.watch_operation(
           request, has_caller, request.get_session()->refresh_root_squashing());
     }

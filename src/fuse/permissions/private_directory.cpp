@@ -31,6 +31,14 @@ bool continues_private_parent(const Permissions& directory, const Permissions& p
          is_private_directory(directory) && do_all_rights_include_search(directory);
 }
 
+// The kernel reads no ACL for the owner, or if the mode gives the group no right.
+bool do_acl_reads_show_searches(const Permissions& permissions, bool may_squash_root) {
+  const ClassRights rights = get_class_rights(permissions.mode);
+  return permissions.acls.masked_entries.empty() && rights.group != 0 &&
+         (rights.owner & kAccessExecute) != 0 &&
+         (permissions.user != kRootUser || !may_squash_root);
+}
+
 bool does_search_depend_on_root_group(const Permissions& permissions) {
   if (!is_private_directory(permissions)) return false;
   return permissions.group == GroupId() ||

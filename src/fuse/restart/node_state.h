@@ -53,7 +53,7 @@ void KernelDirectory::transfer_state(auto& archive) {
        last_relocation, recent_threads, parent_inode, final_parent, attributes, filled_attributes,
        permission_check_count, permission_check_time, getattr_count, may_have_unapplied_lookup,
        may_be_mount_point, handle_count, listing_capability, attribute_timeout_end,
-       has_cached_distinct_child, denied_threads),
+       has_cached_distinct_child, denied_threads, withholds_acl, retrying_threads),
       required_getattr_count);
 }
 

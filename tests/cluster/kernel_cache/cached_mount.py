@@ -16,6 +16,9 @@ import time
 import unittest
 
 MODE = os.environ["REELFS_CACHE_MODE"]
+CACHES_ATTRIBUTES = MODE != "names"
+# Updates of Linux 6.2 and later never cache the ACL of the root, unless `full` binds that.
+ROOT_ACL_READ_COUNT = int(MODE == "checked" and [int(part) for part in os.uname().release.split(".")[:2]] >= [6, 2])
 TIMEOUT_SECONDS = 60
 DAEMON_GROUP = 4242
 # How long a call may run before a test assumes that it waits for the daemon.
@@ -132,14 +135,15 @@ class CachedMountTest(unittest.TestCase):
     def is_cached(self, path, user=0, group=0, check_count=0):
         """True if a stat of the local `path` sends no lookup.
 
-        With `full`, its only requests are the `check_count` getattrs and getxattrs of private directories.
+        With cached attributes, its only requests are at most `check_count` getattrs and getxattrs of private directories.
         """
         def stat_path():
             with act_as(user, group) if user else contextlib.nullcontext():
                 os.stat(self.local / path)
         component_count = len((self.local / path).relative_to(self.control).parts)
         acl_count = 0 if user == 0 else component_count - 1
-        return self.count_replies(stat_path) <= (check_count if MODE == "full" else component_count + acl_count)
+        check_count += ROOT_ACL_READ_COUNT if user else 0
+        return self.count_replies(stat_path) <= (check_count if CACHES_ATTRIBUTES else component_count + acl_count)
 
     def wait_until_cached(self, *arguments, **options):
         wait_until(lambda: self.is_cached(*arguments, **options))

@@ -168,7 +168,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options are passed to check_walks.py.")
     parser.add_argument("executable")
     parser.add_argument("directory", type=lambda path: pathlib.Path(path).absolute(), help="a new directory for the logs")
-    parser.add_argument("--mode", default="full")
+    parser.add_argument("--mode", default="checked")
     parser.add_argument("--faults", nargs="*", choices=faults, default=faults)
     options, options.arguments = parser.parse_known_args()
     enter_namespaces(options.directory)

@@ -4,7 +4,7 @@ import os
 import subprocess
 import time
 
-from cached_mount import (MODE, TIMEOUT_SECONDS, CachedMountTest, get_error_name, iterate_until_leased, open_and_close,
+from cached_mount import (CACHES_ATTRIBUTES, TIMEOUT_SECONDS, CachedMountTest, get_error_name, iterate_until_leased, open_and_close,
                           start_call, wait_briefly, wait_until)
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -48,7 +48,7 @@ class NameTest(CachedMountTest):
             # Two uses within 250 ms would cause a fill too.
             time.sleep(0.3)
             reply_count = self.count_replies(lambda: os.stat(self.local / "wip/shot/frame"))
-            return reply_count <= (2 if MODE == "full" else 6)
+            return reply_count <= (2 if CACHES_ATTRIBUTES else 6)
         wait_until(search_slowly)
         self.move_shot()
         self.assertEqual(self.list_successful_calls(), {})
@@ -64,7 +64,7 @@ class NameTest(CachedMountTest):
         self.assertEqual(get_error_name(os.listdir, scratch), "ENOENT")
 
     def test_remote_move(self):
-        self.wait_until_cached("wip/shot/latest/../cache" if MODE == "full" else "wip/shot/cache")
+        self.wait_until_cached("wip/shot/latest/../cache" if CACHES_ATTRIBUTES else "wip/shot/cache")
         self.move_shot()
         self.assertEqual(self.list_successful_calls(), {})
 

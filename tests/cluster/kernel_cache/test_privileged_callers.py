@@ -8,8 +8,8 @@ import subprocess
 import sys
 import unittest
 
-from cached_mount import (MODE, TIMEOUT_SECONDS, CachedMountTest, act_as, get_error_name, iterate_until_leased,
-                          open_and_close, start_call, wait_until)
+from cached_mount import (CACHES_ATTRIBUTES, MODE, TIMEOUT_SECONDS, CachedMountTest, act_as, get_error_name,
+                          iterate_until_leased, open_and_close, start_call, wait_until)
 
 USER = 4001
 GROUP = 4002
@@ -187,7 +187,7 @@ class PrivateWalkTest(SquashedMountTest):
         for caller in CALLERS:
             self.assertEqual(get_caller_errors(caller, os.stat, shot / "cache"), {"EACCES"})
 
-    @unittest.skipUnless(MODE == "full", "is_cached does not count the getattrs for a link's target")
+    @unittest.skipUnless(CACHES_ATTRIBUTES, "is_cached does not count the getattrs for a link's target")
     def test_link_below_a_private_directory_is_refused_before_and_after_its_timeout(self):
         shot = self.make_private_tree("show")
         self.make_directories("public")
@@ -207,17 +207,20 @@ class PrivateWalkTest(SquashedMountTest):
         self.assertEqual(get_error_name(os.rename, shot / "current", self.local / "public/moved"), "EACCES")
 
     def test_names_stay_uncached_until_a_thread_that_was_not_refused_exits(self):
-        self.make_private_tree("show")
-        self.wait_until_owner_finds_cached("show/shot/cache")
-        program = "import os, sys; os.stat(sys.argv[1]); print(flush=True); input()"
-        with subprocess.Popen([sys.executable, "-c", program, self.local / "show"], stdin=subprocess.PIPE,
-                              stdout=subprocess.PIPE) as process:
-            process.stdout.readline()
-            results = {self.is_cached("show/shot/cache", USER, GROUP, check_count=1) for _ in iterate_until_leased()}
-            process.communicate(b"\n")
-        if MODE == "full":
-            self.assertEqual(results, {False})
-        self.wait_until_owner_finds_cached("show/shot/cache")
+        # The first call sends a getattr, and the second at least a read of the ACL.
+        for mode, call in [(0o700, "stat"), (0o770, "listdir")]:
+            self.make_private_tree(call)
+            (self.remote / call).chmod(mode)
+            self.wait_until_owner_finds_cached(f"{call}/shot/cache")
+            program = f"import os, sys\ntry: os.{call}(sys.argv[1])\nexcept PermissionError: pass\nprint(flush=True); input()"
+            with subprocess.Popen([sys.executable, "-c", program, self.local / call], stdin=subprocess.PIPE,
+                                  stdout=subprocess.PIPE) as process:
+                process.stdout.readline()
+                results = {self.is_cached(f"{call}/shot/cache", USER, GROUP, check_count=1) for _ in iterate_until_leased()}
+                process.communicate(b"\n")
+            if CACHES_ATTRIBUTES:
+                self.assertEqual(results, {False})
+            self.wait_until_owner_finds_cached(f"{call}/shot/cache")
 
     def test_capability_holder_keeps_the_rights_of_its_group(self):
         shot = self.make_private_tree("show", group=GROUP + 10)
@@ -320,16 +323,17 @@ class InheritedDirectoryTest(SquashedMountTest):
     def test_override_capability_gives_no_right_in_a_uniform_tree(self):
         self.check_uniform_tree_gives_no_right("CAP_DAC_OVERRIDE")
 
-    @unittest.skipUnless(MODE == "full", "only an attribute timeout lets a search pass without a request")
-    @unittest.expectedFailure
     def test_inherited_directory_leads_to_no_cached_subdirectory(self):
-        """See docs/known-issues.md."""
         self.make_uniform_tree()
         shot = self.open_as_owner("show/shot")
         # A timeout can end before the call.
         for _ in range(100):
             self.wait_until_owner_finds_cached("show/shot/cache")
             self.assertEqual(get_caller_errors("root", os.stat, "cache", shot), {"EACCES"})
+
+    # See docs/known-issues.md.
+    if MODE == "full":
+        unittest.expectedFailure(test_inherited_directory_leads_to_no_cached_subdirectory)
 
     def test_no_caller_reaches_a_directory_with_more_rights_in_a_uniform_tree(self):
         self.make_uniform_tree()

@@ -32,7 +32,7 @@ TEST_P(KernelCacheFaultTest, NoAnswerIsStale) {
 
 INSTANTIATE_TEST_SUITE_P(
     , KernelCacheFaultTest,
-    testing::Combine(testing::Values("full", "names"),
+    testing::Combine(testing::Values("checked", "full", "names"),
                      testing::Values("test_names", "test_permissions", "test_privileged_callers")),
     [](const auto& test) { return std::get<0>(test.param) + "_" + std::get<1>(test.param); });
 
@@ -42,6 +42,20 @@ TEST_F(KernelCacheRefillTest, FillsPrecedeTheNextUse) {
   ASSERT_TRUE(start_cluster(1));
   ASSERT_TRUE(mount_through_node(0, "b"));
   EXPECT_TRUE(run_script(format_scenario_command(get_path(""), "full", "test_refills")));
+}
+
+using KernelCacheAclTest = ClusterFixture;
+
+TEST_F(KernelCacheAclTest, ReadOfTheAclChecksEachSearch) {
+  ASSERT_TRUE(start_cluster(1));
+  ASSERT_TRUE(mount_through_node(0, "b"));
+  ASSERT_TRUE(run_script(kIssueSquashedCredentials));
+  EXPECT_TRUE(run_script(format_scenario_command(get_path(""), "checked", "test_withheld_acl")));
+}
+
+TEST_F(InspectableGuestMountTest, KernelCacheChecksEachSearchByAReadOfTheAcl) {
+  ASSERT_TRUE(run_script(kIssueSquashedCredentials));
+  EXPECT_TRUE(run_in_guest(format_scenario_command(get_path(""), "checked", "test_withheld_acl")));
 }
 
 TEST_F(InspectableGuestMountTest, KernelCacheHasNoStaleName) {
