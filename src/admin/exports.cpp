@@ -6,7 +6,6 @@
 #include "admin/gateway_caller.h"
 #include "admin/map_change.h"
 #include "controller/requests.h"
-#include "protocol/export_operations.h"
 #include "protocol/inode_operations.h"
 #include "protocol/namespace_operations.h"
 
@@ -87,16 +86,8 @@ Task<Status> change_exports(ClusterConnection& connection,
 
 Task<Status> add_export(ClusterConnection& connection, Export added) {
   CO_ASSIGN_OR_RETURN(added.root, co_await select_export_root(connection, added));
-  const ClusterMap& map = connection.get_map();
-  const bool may_revoke_writes =
-      added.is_read_only &&
-      (std::ranges::count(map.exports, added.path, &Export::path) > 0 ||
-       std::ranges::count(map.former_exports, added.path, &FormerExport::path) > 0);
-  CO_RETURN_IF_ERROR(co_await change_exports(
-      connection, controller::ChangeExportsRequest{.added = std::move(added)}));
-  // The margin allows for clock rates that differ by 10%.
-  if (may_revoke_writes) co_await sleep_for(kWriteAccessLifetime * 11 / 10);
-  co_return Status();
+  co_return co_await change_exports(connection,
+                                    controller::ChangeExportsRequest{.added = std::move(added)});
 }
 
 Task<Status> remove_export(ClusterConnection& connection, std::string path) {

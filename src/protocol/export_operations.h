@@ -33,7 +33,7 @@ struct OpenDirectoryRequest {
 };
 
 // For this long after a mount has sent a check that an export is writable, its kernel may answer
-// access(2) from cached attributes. The change to a read-only export outlasts it.
+// access(2) from cached attributes. The command that makes it read-only outlasts that.
 inline constexpr Duration kWriteAccessLifetime = 7s;
 
 struct RootSquashing {

@@ -3,10 +3,14 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <thread>
+
 #include "admin/exports.h"
 #include "admin/map_change.h"
 #include "cli/admin_client.h"
 #include "cli/commands/commands.h"
+#include "protocol/export_operations.h"
 
 namespace reelfs::cli {
 namespace {
@@ -52,7 +56,15 @@ Status request_export_addition(AdminClient& client, const ExportArguments& argum
   for (const std::string& network : arguments.networks) {
     ASSIGN_OR_RETURN(added.networks.emplace_back(), parse_ip_network(network));
   }
-  return client.run_task(admin::add_export(client.get_connection(), std::move(added)));
+  const ClusterMap& map = client.get_connection().get_map();
+  const bool may_revoke_writes =
+      added.is_read_only &&
+      (std::ranges::count(map.exports, added.path, &Export::path) > 0 ||
+       std::ranges::count(map.former_exports, added.path, &FormerExport::path) > 0);
+  RETURN_IF_ERROR(client.run_task(admin::add_export(client.get_connection(), std::move(added))));
+  // The margin allows for clock rates that differ by 10%.
+  if (may_revoke_writes) std::this_thread::sleep_for(kWriteAccessLifetime * 11 / 10);
+  return {};
 }
 
 Status request_export_removal(AdminClient& client, const ExportArguments& arguments) {

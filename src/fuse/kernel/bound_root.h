@@ -1,7 +1,7 @@
 // The kernel creates the inode of node 1 before FUSE_INIT enables ACLs, and marks its ACL as
-// uncacheable. Linux 7 keeps that mark, so every absolute path costs a getxattr, which doubles the
-// requests of a launch. There, node 1 is a hidden directory, and the mount is a bind mount of its
-// only child, which stands for the root. See journal/design/kernel-cache.md.
+// uncacheable. That began in Linux 6.2, and updates such as 6.12.124 keep the mark, so every
+// absolute path costs a getxattr. There, node 1 is a hidden directory, and the mount is a bind
+// mount of its only child, which stands for the root. See journal/design/kernel-cache.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>

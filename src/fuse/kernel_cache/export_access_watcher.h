@@ -3,6 +3,7 @@
 // kWriteAccessLifetime of the last check.
 #pragma once
 
+#include "base/time.h"
 #include "runtime/task_scope.h"
 
 namespace reelfs::fuse {
