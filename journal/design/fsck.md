@@ -117,6 +117,8 @@ The check reads each inode three times (tree, blocks, usage), each entry once, a
 | The nodes' CPU time for blocks, usage and digests, s | 78; 77; 77 | 76; 66; 69 |
 
 The changes were not timed separately, and three nodes on the loopback cannot show the first two. The nodes' time for the tree varied from 23 to 150 s, because they were busy for many seconds after each restart.
-The probable cause is that a restart applies the log's digest markers again.
+That was not traced: it may be a compaction that each stop cancelled, or the log's digest markers, which a restart applies again.
+
+The check of file data is unchanged. It took 0.2 to 0.4 s for 5,000 chunks of 80 KiB. Every block row still passes through the command, which would limit `--trust-scrub` with a billion chunks.
 
 Not built: a sum of hashes per shard, which would take the command's work to nothing, but only on an idle cluster.
