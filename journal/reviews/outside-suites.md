@@ -86,3 +86,12 @@ the defaults instead of `-c 5`. Every `fsck` was clean. fsstress was not repeate
 | 3c0d4862 | 8,798 of 8,798 | Ten for 2 minutes: 340,632 operations | 27 |
 
 No instance had a mismatch.
+
+## pynfs after the fixes of expiry and clones
+
+pynfs cd47018 with minor version 2, on three nodes: 183 of 198 pass, at 3005b7f4 and with [fenced opens](../bugs/nfs/nfs-former-holder-reopens-file.md). COUR2 and the eleven DELEG tests fail as before, and three more:
+
+| Test | Expects | Why it stays |
+|---|---|---|
+| RECC2 | `NFS4ERR_NO_GRACE` for a reclaim after `RECLAIM_COMPLETE` | A client then opens every file anew, [without a fence](../bugs/nfs/nfs-reclaim-complete-ends-fence.md). |
+| EID5f, EID5fb | A new boot ends the session of an earlier one that has no opens | That boot may be a running clone, whose [requests would run twice](../bugs/nfs/nfs-clones-run-requests-twice.md). |

@@ -243,7 +243,7 @@ Task<Status> Compound::pin_resolution(Status status) {
 
 Task<Status> Compound::enter_session(SequenceOperation operation) {
   const CompoundProperties properties{record_.size(), call_.operation_count, digest_,
-                                      is_destructive()};
+                                      is_destructive(), call_.transaction_id};
   CO_ASSIGN_OR_RETURN(claim_,
                       co_await services_.sessions.claim_slot(operation, properties, connection_));
   // Linux repeats a killed rename anyway.

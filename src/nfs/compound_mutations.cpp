@@ -57,20 +57,28 @@ bool Compound::needs_announcement() const {
 }
 
 Task<Status> Compound::log_pending_mutation(RequestId id, metadata::MutationTarget target) {
-  const Duration timeout = services_.node.raised_timeouts.get_timeout(
-      {get_client(), digest_, arrival_time_},
-      get_opcode(call_.operations[index_]) == Opcode::kRename);
+  const bool is_rename = get_opcode(call_.operations[index_]) == Opcode::kRename;
+  const RaisedTimeouts::Timeouts timeouts = services_.node.raised_timeouts.get_timeouts(
+      {get_client(), digest_, arrival_time_}, is_rename);
+  const auto is_too_old = [&] {
+    const Duration pause = services_.mutation_timeouts.get_pause_since(start_time_);
+    return get_age() >= timeouts.total || start_time_ - arrival_time_ + pause >= timeouts.waiting;
+  };
   // The announcement and its fence would add to an overload.
-  if (get_loop().get_time() >= arrival_time_ + timeout) co_return make_error(NfsStatus::kDelay);
+  if (is_too_old()) co_return make_error(NfsStatus::kDelay);
+  if (claim_->drain_end_time && get_session().is_linux() && !is_rename) {
+    co_await sleep_for(std::max(*claim_->drain_end_time - get_loop().get_time(), Duration()));
+    // Linux repeats the request at once after this status, and a signal cannot fail the call.
+    co_return make_error(NfsStatus::kUncachedReply);
+  }
   CO_ASSIGN_OR_RETURN(
       const home::ConnectionEpoch epoch,
       co_await call_home(home::AnnounceMutationRequest{
-          id, std::move(target), claim_->connection_epoch, timeout, claim_->compound}));
+          id, std::move(target), claim_->connection_epoch, timeouts.total, claim_->compound}));
   reach_crash_point("nfs.mutation_announced");
   claim_->attachment->raise_epoch(claim_->slot_index, static_cast<uint32_t>(claim_->slot->sequence),
                                   epoch);
-  if (epoch == claim_->connection_epoch && get_loop().get_time() < arrival_time_ + timeout)
-    co_return Status();
+  if (epoch == claim_->connection_epoch && !is_too_old()) co_return Status();
   record_coverage("nfs.mutation_delayed");
   co_return make_error(NfsStatus::kDelay);
 }

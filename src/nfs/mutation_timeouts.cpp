@@ -10,7 +10,6 @@ namespace reelfs::nfs {
 namespace {
 
 constexpr Duration kTimeSamplingInterval = 100ms;
-constexpr Duration kInitialMutationTimeout = 250ms;
 constexpr Duration kMaximumMutationTimeout = 64s;
 // Linux repeats a request after at most 15 s.
 constexpr Duration kMaximumRepetitionDelay = 20s;
@@ -22,12 +21,23 @@ Task<> MutationTimeouts::sample_time() {
   last_sample_time_ = get_loop().get_time();
   while (true) {
     previous_sample_time_ = std::exchange(last_sample_time_, get_loop().get_time());
+    if (const TimePoint start_time = estimate_arrival_time(); start_time < last_sample_time_) {
+      pause_start_time_ = start_time;
+      pause_duration_ = last_sample_time_ - start_time;
+    }
     co_await sleep_for(kTimeSamplingInterval);
   }
 }
 
 TimePoint MutationTimeouts::estimate_arrival_time() const {
   return std::min(get_loop().get_time(), previous_sample_time_ + 2 * kTimeSamplingInterval);
+}
+
+Duration MutationTimeouts::get_pause_since(TimePoint time) const {
+  // The sample that ends a pause may still be due.
+  const TimePoint start_time = last_sample_time_ + 2 * kTimeSamplingInterval;
+  return std::max(get_loop().get_time() - std::max(start_time, time),
+                  pause_start_time_ >= time ? pause_duration_ : Duration());
 }
 
 Duration RaisedTimeouts::RecentLatency::get_value() const {
@@ -50,10 +60,12 @@ Duration RaisedTimeouts::get_base_timeout(const Attempt& attempt) const {
   return may_be_repetition ? position->second.timeout : kInitialMutationTimeout;
 }
 
-Duration RaisedTimeouts::get_timeout(const Attempt& attempt, bool is_rename) const {
+RaisedTimeouts::Timeouts RaisedTimeouts::get_timeouts(const Attempt& attempt,
+                                                      bool is_rename) const {
   const std::scoped_lock lock(mutex_);
-  return get_base_timeout(attempt) +
-         2 * (is_rename ? peak_latency_ : sustained_latency_).get_value();
+  const Duration base = get_base_timeout(attempt);
+  const Duration total = base + 2 * (is_rename ? peak_latency_ : sustained_latency_).get_value();
+  return {is_rename ? total : base, total};
 }
 
 Duration RaisedTimeouts::get_peak_latency() const {

@@ -11,6 +11,8 @@
 
 namespace reelfs::nfs {
 
+inline constexpr Duration kInitialMutationTimeout = 250ms;
+
 // Decides for one lane whether a destructive request is too old to run, because its caller may have
 // been killed since. Such a request gets NFS4ERR_DELAY, and only a waiting client repeats it.
 class MutationTimeouts {
@@ -26,6 +28,8 @@ class MutationTimeouts {
   // Returns when a record arrived that the lane reads now. After a pause of the lane, that is the
   // start of the pause.
   [[nodiscard]] TimePoint estimate_arrival_time() const;
+  // Returns the length of the lane's last pause, if that began after `time`.
+  [[nodiscard]] Duration get_pause_since(TimePoint time) const;
 
  private:
   Task<> sample_time();
@@ -35,6 +39,9 @@ class MutationTimeouts {
   // be read after the next sample.
   TimePoint previous_sample_time_;
   TimePoint last_sample_time_;
+  // Of the last pause, as estimate_arrival_time counts it.
+  TimePoint pause_start_time_;
+  Duration pause_duration_{};
   TaskScope sampling_;
 };
 
@@ -48,11 +55,17 @@ class RaisedTimeouts {
     TimePoint arrival_time;
   };
 
-  // Doubles with each repetition of a request, so that a slow one finishes. It is also extended by
-  // twice a recent latency, because repetitions would prolong an overload. Linux repeats a killed
-  // rename anyway, so any latency counts for a rename. For other requests only a sustained one
-  // does, or else a pause would admit the abandoned requests that have waited for its end.
-  [[nodiscard]] Duration get_timeout(const Attempt& attempt, bool is_rename) const;
+  struct Timeouts {
+    // For the time in the network, in the socket and in a paused lane.
+    Duration waiting{};
+    Duration total{};
+  };
+
+  // Both double with each repetition of a request, so that a slow one finishes. The total is also
+  // extended by twice a recent latency, because repetitions would prolong an overload. Only a
+  // sustained one counts, or else a pause would admit the abandoned requests that have waited for
+  // its end. Linux repeats a killed rename anyway, so any latency extends both for a rename.
+  [[nodiscard]] Timeouts get_timeouts(const Attempt& attempt, bool is_rename) const;
   [[nodiscard]] Duration get_peak_latency() const;
   // `earlier_peak_latency` is the result of get_peak_latency at the start of the request.
   void record_reply(const Attempt& attempt, bool was_delayed, Duration latency,

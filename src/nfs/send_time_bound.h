@@ -20,6 +20,10 @@ class ReplyTimes {
     TimePoint predecessor_reply_time = TimePoint::min();
     // The maximum of that time over the session's requests.
     TimePoint latest_received_reply_time = TimePoint::min();
+    // Set if the request closely follows the first reply after a silence of the session. Linux
+    // reuses the slot of a killed call without its reply, and TCP delivers the second request one
+    // round trip after the first. So only a request after this time is known not to have waited.
+    std::optional<TimePoint> drain_end_time;
   };
 
   void record_reply(uint32_t slot, uint32_t sequence, TimePoint time);
@@ -34,6 +38,9 @@ class ReplyTimes {
   std::mutex mutex_;
   std::map<uint32_t, Reply> replies_;
   TimePoint latest_received_reply_time_ = TimePoint::min();
+  std::optional<TimePoint> last_arrival_time_;
+  // Unset from the end of a silence until the next reply.
+  std::optional<TimePoint> drain_end_time_ = TimePoint::min();
 };
 
 // The requests of one session on one connection.

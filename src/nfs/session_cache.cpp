@@ -37,6 +37,18 @@ home::CompoundHash hash_compound(const SequenceOperation& operation, RequestDige
       {}, encode_xdr(operation.session, operation.slot, operation.sequence, digest)));
 }
 
+// After NFS4ERR_SEQ_FALSE_RETRY, Linux repeats the request with the next sequence.
+Status check_sequence_reuse(const std::shared_ptr<Attachment>& attachment,
+                            const SequenceOperation& operation,
+                            const CompoundProperties& properties) {
+  const bool is_admitted = attachment->slot_epochs->get_sequence_users().admit_request(
+      operation.slot, operation.sequence,
+      {properties.digest, properties.transaction_id, attachment},
+      attachment->used_slots.test(operation.slot));
+  attachment->used_slots.set(operation.slot);
+  return is_admitted ? Status() : make_error(NfsStatus::kFalseRetry);
+}
+
 }  // namespace
 
 uint64_t extend_sequence(uint64_t checkpoint, uint32_t sequence) {
@@ -72,10 +84,12 @@ Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation,
                   .compound = hash_compound(operation, properties.digest)};
   std::optional<home::ConnectionEpoch> epoch = claim.attachment->find_request_epoch(operation);
   const TimePoint now = get_loop().get_time();
-  claim.earliest_send_time = claim.attachment->send_time_bound.record_request(
-      now, epoch ? claim.attachment->slot_epochs->get_reply_times().record_request(
-                       operation.slot, operation.sequence, now)
-                 : ReplyTimes::Bounds());
+  const ReplyTimes::Bounds bounds =
+      epoch ? claim.attachment->slot_epochs->get_reply_times().record_request(
+                  operation.slot, operation.sequence, now)
+            : ReplyTimes::Bounds();
+  claim.earliest_send_time = claim.attachment->send_time_bound.record_request(now, bounds);
+  claim.drain_end_time = bounds.drain_end_time;
   if (!claim.session) {
     CO_ASSIGN_OR_RETURN(claim.session, co_await load_session(operation.session));
   }
@@ -88,6 +102,8 @@ Task<Result<SlotClaim>> SessionCache::claim_slot(SequenceOperation operation,
                         co_await attach_connection(*claim.attachment, operation, claim.compound));
   }
   claim.connection_epoch = epoch.value_or(home::ConnectionEpoch());
+  if (session.is_linux())
+    CO_RETURN_IF_ERROR(check_sequence_reuse(claim.attachment, operation, properties));
   // The client has abandoned its requests above highest_slot, and this one must not overtake them.
   for (auto position = session.slots_.upper_bound(std::max(operation.highest_slot, operation.slot));
        position != session.slots_.end(); ++position) {

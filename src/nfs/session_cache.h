@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <bitset>
 #include <map>
 #include <memory>
 #include <optional>
@@ -41,6 +42,8 @@ class CachedSession {
   [[nodiscard]] const home::SessionRecord& get_record() const { return loaded_.session; }
   [[nodiscard]] bool has_completed_reclaim() const { return loaded_.has_completed_reclaim; }
   [[nodiscard]] bool accepts_change_type() const { return loaded_.accepts_change_type; }
+  // A record from before feature version 5 has only accepts_change_type.
+  [[nodiscard]] bool is_linux() const { return loaded_.is_linux || accepts_change_type(); }
   void record_completed_reclaim() { loaded_.has_completed_reclaim = true; }
 
  private:
@@ -67,6 +70,7 @@ struct Attachment {
   std::optional<home::ConnectionEpoch> epoch;
   std::shared_ptr<SlotEpochs> slot_epochs;
   SendTimeBound send_time_bound;
+  std::bitset<kMaximumSessionSlotCount> used_slots;
 };
 
 struct CompoundProperties {
@@ -75,6 +79,7 @@ struct CompoundProperties {
   RequestDigest digest;
   // True if its first mutation could destroy later work, and its caller can be killed.
   bool is_destructive = false;
+  uint32_t transaction_id = 0;
 };
 
 // The exclusive use of a slot by one execution of a compound.
@@ -92,6 +97,8 @@ struct SlotClaim {
   home::CompoundHash compound;
   // See SendTimeBound.
   TimePoint earliest_send_time;
+  // See ReplyTimes::Bounds.
+  std::optional<TimePoint> drain_end_time;
   Semaphore::Permit permit;
 };
 

@@ -6,6 +6,7 @@
 
 #include "metadata/nfs/messages.h"
 #include "nfs/send_time_bound.h"
+#include "nfs/sequence_users.h"
 
 namespace reelfs::nfs {
 
@@ -21,6 +22,7 @@ class SlotEpochs {
   // Applies to the requests of `slot` that follow `sequence`.
   void raise_epoch(uint32_t slot, uint32_t sequence, Epoch epoch);
   ReplyTimes& get_reply_times() { return reply_times_; }
+  SequenceUsers& get_sequence_users() { return sequence_users_; }
 
  private:
   struct Entry {
@@ -31,6 +33,7 @@ class SlotEpochs {
   mutable std::mutex mutex_;
   std::map<uint32_t, Entry> entries_;
   ReplyTimes reply_times_;
+  SequenceUsers sequence_users_;
 };
 
 // Thread-safe.

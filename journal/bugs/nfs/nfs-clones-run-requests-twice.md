@@ -21,6 +21,6 @@ Its end had also fenced the late requests of a real earlier boot. Two rules repl
 **Tests.** `NfsClonedMachine.ResendGetsItsFirstReplyAfterTheMountOfAClone` fails without the fix. The two other tests of that suite passed before, and check the two rules.
 
 **Cost.** A first session commits one row for each such boot, and a running clone then repeats its next destructive request. `reelfs sessions` lists a crashed machine's earlier boot for 120 s.
-RFC 8881 ends that client at once, so tests of pynfs that expect this should now fail; pynfs was not run.
+RFC 8881 ends that client at once, so [two tests of pynfs](../../reviews/outside-suites.md#pynfs-after-the-fixes-of-expiry-and-clones) now fail.
 
 **Remains.** A clone that has opens and is silent for 85 s is still ended.

@@ -25,3 +25,9 @@ The original loss also remained after a lock, a rename or a remote `chmod`.
 **Test.** `tests/known_bugs/suspects/nfs_direct_write_is_overwritten.py` expects the failure.
 
 **The printed mount options** [avoid it](../../design/nfs-mount-options.md). The script's case `printed_options` fails with those of 0.4.0, and passes now.
+
+**Control.** knfsd of Linux 6.1 declares no type, and passes this case (3 of 3). It loses 4 synced bytes in [the other one](nfs-open-keeps-old-size.md), with 4.2, which reelfs passes.
+
+**Why no server passes both.** In both cases, a reply arrives after Linux has set a barrier, with a higher change attribute than the client's, and was correct when it was sent. It must be ignored here, and applied there.
+`nfs_inode_attrs_cmp` (fs/nfs/inode.c:1773) decides that by the type, which is one value for the mount, and by the attribute. With an ordered type, the server would have to withhold the attribute's rise in each reply that a later direct write
+may overtake. It cannot know those replies when it sends them, nor when the caller applies them. Withholding it in all replies beside a direct writer was the fourth attempt.

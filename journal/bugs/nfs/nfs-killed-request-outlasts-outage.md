@@ -19,11 +19,4 @@ This lasts until the session has made a round trip, because other requests may h
 **Cost.** A removal or change of attributes after 450 ms of silence takes 100 ms more, unless a lookup precedes it. A signal handler without `SA_RESTART` that runs in that time fails the call with `EINTR`.
 
 **Remains.** Linux reuses the slot of a killed call without its reply. If the server answers that call before it reads the killed removal behind it, it takes the two for a round trip.
-A first version of the test showed this. The first request of a connection has no bound either.
-
-## Related bugs that stay open
-
-| Bug | Why | Expected failure |
-|---|---|---|
-| After slow removals, a killed one applies later, by twice the latency. | Without that extension, an [overload](nfs-overload-outlasts-surge.md) repeats every removal. No other fix was tried. | `KnownIssueDoesNotRunLateAfterSlowRemovals` |
-| An equal request with the [sequence of a killed one](009-nfs-reused-sequence.md) gets its reply. | The RPC transaction id could tell them apart. But RFC 8881 identifies a resend by its slot and sequence, so a resend with a new id would run twice. It was not tried. | `KnownIssueEqualRequestWithTheSequenceOfAKilledOneRuns` |
+A first version of the test showed this, and it has [its own fix](nfs-second-killed-call.md). The first request of a connection has no bound either.

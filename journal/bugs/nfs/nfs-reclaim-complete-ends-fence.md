@@ -19,7 +19,7 @@ Rows now outlast their use, so each expires by its own time, and a full shard er
 **Tests.** `NfsReclaim.ReclaimOfAnotherMountDoesNotEndThatOfTheFirst` and `TemporaryMountKeepsTheUnlockedFilesReclaimable` fail without the fix.
 `ExpiredMachineWritesOnlyTheFilesThatItHadNotLocked` had asserted both deleted effects. It now expects `NFS4ERR_IO` after `RECLAIM_COMPLETE`, and no row after the timeout.
 
-**Cost.** Rows stay for seven days, and count toward the limits for that time. RFC 8881 requires `NFS4ERR_NO_GRACE`, so the test of pynfs for that should now fail; pynfs was not run.
+**Cost.** Rows stay for seven days, and count toward the limits for that time. RFC 8881 requires `NFS4ERR_NO_GRACE`, so [one test of pynfs](../../reviews/outside-suites.md#pynfs-after-the-fixes-of-expiry-and-clones) now fails.
 
 **Remains.** By the code, the first mount can still reclaim a locked file if the second opens it for writing without a lock and then expires too, all before the first recovers.
-A former holder can open the file anew (`KnownIssueFormerHolderCannotWriteThroughANewOpen`). Linux has one open owner for each user, so refusing that would refuse every process of that user.
+A former holder can open the file anew. [Fenced opens](nfs-former-holder-reopens-file.md) later fixed both.

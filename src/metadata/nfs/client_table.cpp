@@ -215,6 +215,7 @@ Result<ExchangeIdResponse> ClientTable::exchange_id(storage::View& view,
   client.row.lacks_callbacks = request.lacks_callbacks;
   client.row.host = request.host;
   client.row.accepts_change_type = request.accepts_change_type;
+  client.row.is_linux = request.is_linux;
   clients_by_owner_.emplace(request.owner, id);
   store_client(view, id);
   return describe_client(id, client.row);
@@ -282,7 +283,8 @@ Task<Result<LoadSessionResponse>> ClientTable::handle_request(LoadSessionRequest
         if (client.sole_front_end != request.front_end) client.sole_front_end.reset();
         registry_.record_contact(view, request.session.client);
         return LoadSessionResponse{*session, client.row.has_completed_reclaim,
-                                   !client.sole_front_end, client.row.accepts_change_type};
+                                   !client.sole_front_end, client.row.accepts_change_type,
+                                   client.row.is_linux};
       });
 }
 
@@ -372,12 +374,15 @@ Task<Result<rpc::Empty>> ClientTable::handle_request(CheckReclaimRequest request
       [&](storage::View& view) -> Result<rpc::Empty> {
         if (find_client(view, request.client) == nullptr)
           return make_error(ErrorCode::kSessionExpired);
-        // After this status Linux fails the descriptors of the open, instead of opening it anew.
-        if ((request.share_access & kNfsShareWrite) != 0 &&
-            !ReclaimTable::contains_inode(view, find_boot(request.client).value(), request.inode)) {
-          return make_error(NfsStatus::kIoError);
+        const BootId boot = find_boot(request.client).value();
+        if ((request.share_access & kNfsShareWrite) == 0 ||
+            ReclaimTable::contains_inode(view, boot, request.inode) ||
+            (request.accepts_locked_inode &&
+             ReclaimTable::has_lost_lock(view, boot, request.inode))) {
+          return rpc::Empty();
         }
-        return rpc::Empty();
+        // After this status Linux fails the descriptors of the open, instead of opening it anew.
+        return make_error(NfsStatus::kIoError);
       });
 }
 

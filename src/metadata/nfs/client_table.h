@@ -32,6 +32,7 @@ struct ClientRow {
   std::string host;
   ConnectionEpoch connection_epoch;
   bool accepts_change_type = false;
+  bool is_linux = false;
 };
 
 // The records and sessions of the NFS clients whose home is this shard (RFC 8881, sections 18.35

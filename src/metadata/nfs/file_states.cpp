@@ -120,14 +120,24 @@ file::LockList list_restoring_changes(file::LockList locks, FileLock range) {
 
 }  // namespace
 
-Result<rpc::Empty> FileStates::admit_reopening(LockOwnerId owner) {
-  if (std::ranges::count(refused_owners, owner) > 0) return rpc::Empty();
-  if (refused_owners.size() == kMaximumOpensPerFile) refused_owners.erase(refused_owners.begin());
-  if (!opens.empty()) refused_owners.push_back(owner);
+Result<rpc::Empty> FileStates::admit_reopening(const AdmitReopeningRequest& request,
+                                               size_t refusal_count) {
+  if (!has_open(request.is_for_writing ? kNfsShareWrite : kNfsShareBoth))
+    return make_error(ErrorCode::kStaleInode);
+  if (refusal_count >= (request.is_for_writing ? 2 : 1)) return rpc::Empty();
+  if (count_refusals(request.owner) == refusal_count) {
+    if (refused_owners.size() == kMaximumOpensPerFile) refused_owners.erase(refused_owners.begin());
+    refused_owners.push_back(request.owner);
+  }
   return make_error(ErrorCode::kStaleInode);
 }
 
-Result<AddOpenResponse> FileStates::add_open(const AddOpenRequest& request) {
+size_t FileStates::count_refusals(LockOwnerId owner) const {
+  return std::ranges::count(refused_owners, owner);
+}
+
+Result<AddOpenResponse> FileStates::add_open(const AddOpenRequest& request, bool has_lost_lock) {
+  if (request.truncates && is_fenced()) return make_error(NfsStatus::kIoError);
   if (request.excludes_other_writers && has_other_writer(request.export_root))
     return make_error(NfsStatus::kFileOpen);
   AddOpenResponse response;
@@ -153,7 +163,18 @@ Result<AddOpenResponse> FileStates::add_open(const AddOpenRequest& request) {
     reserving_numbers.push_back(open->id.number);
   }
   response.open = *open;
+  if (request.is_reclaim && (request.mode.access & kNfsShareWrite) != 0 &&
+      (has_lost_lock || is_fenced()) && std::ranges::count(fenced_numbers, open->id.number) == 0) {
+    fenced_numbers.push_back(open->id.number);
+  }
   return response;
+}
+
+void FileStates::fence_writing_opens() {
+  fenced_numbers.clear();
+  for (const OpenState& open : opens) {
+    if ((open.mode.access & kNfsShareWrite) != 0) fenced_numbers.push_back(open.id.number);
+  }
 }
 
 void FileStates::undo_open(const AddOpenResponse& added) {
@@ -162,6 +183,7 @@ void FileStates::undo_open(const AddOpenResponse& added) {
   if (open == nullptr || open->id != added.open.id) return;
   if (added.previous_open) {
     *open = *added.previous_open;
+    if ((open->mode.access & kNfsShareWrite) == 0) std::erase(fenced_numbers, open->id.number);
   } else {
     static_cast<void>(close_open(added.open.id));
   }
@@ -174,12 +196,14 @@ Result<NfsStateId> FileStates::downgrade_open(const NfsStateId& state, ShareMode
     return make_error(NfsStatus::kInvalidArgument);
   }
   open->mode = mode;
+  if ((mode.access & kNfsShareWrite) == 0) std::erase(fenced_numbers, state.number);
   return advance_sequence(open->id);
 }
 
 Result<CloseOpenResponse> FileStates::close_open(const NfsStateId& state) {
   RETURN_IF_ERROR(find_valid_state(opens, state));
   CloseOpenResponse response{.had_reservation = std::erase(reserving_numbers, state.number) > 0};
+  std::erase(fenced_numbers, state.number);
   std::erase_if(opens, [&](const OpenState& open) { return open.id.number == state.number; });
   std::erase_if(lock_states, [&](const LockState& lock_state) {
     if (lock_state.target.open_number != state.number) return false;
@@ -190,12 +214,15 @@ Result<CloseOpenResponse> FileStates::close_open(const NfsStateId& state) {
 }
 
 Result<uint32_t> FileStates::get_share_access(const NfsStateId& state) const {
+  const uint32_t fence = is_fenced() ? kWritesAreFenced : 0;
   if (find_by_number(opens, state.number) != nullptr) {
     ASSIGN_OR_RETURN(const OpenState* const open, find_valid_state(opens, state));
-    return open->mode.access;
+    return open->mode.access | fence;
   }
+  if (state.number == 0 && is_fenced()) return fence;
   ASSIGN_OR_RETURN(const LockState* const lock_state, find_valid_state(lock_states, state));
-  return find_by_number(opens, lock_state->target.open_number)->mode.access;
+  return find_by_number(opens, lock_state->target.open_number)->mode.access |
+         (lock_state->locks.empty() ? fence : 0);
 }
 
 std::vector<OpenState> FileStates::list_opens(std::optional<uint32_t> state_number) const {

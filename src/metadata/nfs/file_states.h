@@ -41,19 +41,31 @@ struct FileStates {
   std::vector<LockState> lock_states;
   // The numbers of the opens that have ever denied access.
   std::vector<uint32_t> reserving_numbers;
-  // The open owners that admit_reopening has refused. From feature version 4.
+  // The open owners that admit_reopening has refused, once for each refusal. From feature
+  // version 4.
   std::vector<LockOwnerId> refused_owners;
   // Whether the client has locked the inode since its first open. From feature version 5.
   bool has_used_locks = false;
+  // The numbers of the opens for writing that outlasted a lost lock on the inode. Their holder may
+  // open the file anew, so until the last has ended, only a state with a present lock may write.
+  // From feature version 5.
+  std::vector<uint32_t> fenced_numbers;
 
   // Fails with kStaleInode without an open, and the first time for each owner. Linux then discards
-  // a name that another mount of the machine has removed, but repeats an open through /proc.
-  Result<rpc::Empty> admit_reopening(LockOwnerId owner);
-  Result<AddOpenResponse> add_open(const AddOpenRequest& request);
+  // a name that another mount of the machine has removed, but repeats an open through /proc. An
+  // open for writing needs another such open, and two refusals. `refusal_count` is the result of
+  // count_refusals when the request arrived, so that concurrent refusals count as one.
+  Result<rpc::Empty> admit_reopening(const AdmitReopeningRequest& request, size_t refusal_count);
+  [[nodiscard]] size_t count_refusals(LockOwnerId owner) const;
+  // `has_lost_lock` applies to a reclaim.
+  Result<AddOpenResponse> add_open(const AddOpenRequest& request, bool has_lost_lock);
+  void fence_writing_opens();
+  [[nodiscard]] bool is_fenced() const { return !fenced_numbers.empty(); }
   void undo_open(const AddOpenResponse& added);
   Result<NfsStateId> downgrade_open(const NfsStateId& state, ShareMode mode);
   Result<CloseOpenResponse> close_open(const NfsStateId& state);
-  // Returns the share access of an open, or of the open of a lock state.
+  // Returns the share access of an open, or of the open of a lock state, with kWritesAreFenced if
+  // that applies. The number 0 stands for the anonymous state id, and is valid only in that case.
   [[nodiscard]] Result<uint32_t> get_share_access(const NfsStateId& state) const;
   // See ListOpensRequest.
   [[nodiscard]] std::vector<OpenState> list_opens(std::optional<uint32_t> state_number) const;

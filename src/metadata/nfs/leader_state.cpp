@@ -43,17 +43,11 @@ Task<Status> LeaderState::purge_ended_clients() {
   co_return Status();
 }
 
-bool LeaderState::is_state_fenced(storage::View& view, SessionId client,
-                                  const NfsStateId& state) const {
-  const std::optional<BootId> boot = clients_.find_boot(client);
-  return boot && ReclaimTable::is_state_fenced(view, *boot, state);
-}
-
 void LeaderState::update_reclaim_table(storage::View& view, SessionId client, InodeId inode,
                                        const FileStates& states) {
   const std::optional<BootId> boot = clients_.find_boot(client);
   if (!boot) return;
-  if (states.may_hold_locks()) {
+  if (states.may_hold_locks() || states.is_fenced()) {
     // A client of this boot that ended earlier may have left a row.
     reclaims_.erase_inode(view, *boot, inode);
     if (leader_.get_router().get_map().feature_version < kFeatureVersion5) return;

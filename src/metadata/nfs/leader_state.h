@@ -15,7 +15,8 @@ class LeaderState {
               session::SessionRegistry& registry)
       : leader_(leader),
         registry_(registry),
-        opens_(leader, registry, std::bind_front(&LeaderState::is_state_fenced, this)),
+        opens_(leader, registry, reclaims_,
+               [this](SessionId id) { return clients_.find_boot(id); }),
         clients_(leader, registry, opens_),
         pending_mutations_(leader, directory_router, clients_) {}
 
@@ -32,16 +33,15 @@ class LeaderState {
  private:
   Task<Status> run_purges();
   Task<Status> purge_ended_clients();
-  bool is_state_fenced(storage::View& view, SessionId client, const NfsStateId& state) const;
   void update_reclaim_table(storage::View& view, SessionId client, InodeId inode,
                             const FileStates& states);
 
   LeaderContext& leader_;
   const session::SessionRegistry& registry_;
+  ReclaimTable reclaims_{leader_};
   OpenTable opens_;
   ClientTable clients_;
   PendingMutations pending_mutations_;
-  ReclaimTable reclaims_{leader_};
   Semaphore purge_mutex_{1};
   uint64_t purged_expiry_version_ = 0;
 };

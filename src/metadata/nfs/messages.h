@@ -81,6 +81,8 @@ struct ExchangeIdRequest {
   std::string host;
   // The client decodes change_attr_type with minor version 1 too.
   bool accepts_change_type = false;
+  // The client's implementation id names Linux. From feature version 5.
+  bool is_linux = false;
 };
 
 // Confirms the client, and ends the previous boot of its owner if that has opens. Fails with
@@ -102,8 +104,9 @@ struct LoadSessionResponse {
   bool has_completed_reclaim = false;
   // False only if no other front end has loaded the session.
   bool is_shared = true;
-  // See ExchangeIdRequest.
+  // See ExchangeIdRequest for both.
   bool accepts_change_type = false;
+  bool is_linux = false;
 };
 
 // Also renews the client's lease.
@@ -175,6 +178,8 @@ struct CheckReclaimRequest {
   SessionId client;
   InodeId inode;
   uint32_t share_access = 0;
+  // The row of an inode that was locked counts too. From feature version 5.
+  bool accepts_locked_inode = false;
 };
 
 // Returns the `result` of the first copy of the request, so that a read on which a later mutation
@@ -250,6 +255,20 @@ struct AddOpenRequest {
   std::optional<InodeId> authorizing_root;
   // Fails with NFS4ERR_FILE_OPEN if FileStates::has_other_writer. From feature version 5.
   bool excludes_other_writers = false;
+  // Fences an open for writing if the machine has lost a lock on `inode`. From feature version 5.
+  bool is_reclaim = false;
+  // Fails with NFS4ERR_IO if the client has a fenced open of `inode`. From feature version 5.
+  bool truncates = false;
+};
+
+// Fences the client's opens for writing of `inode`, because it tries to reclaim a lock on that.
+// From feature version 5.
+struct FenceOpensRequest {
+  static constexpr MethodId kMethod{603};
+  using Response = rpc::Empty;
+
+  RequestId id;
+  InodeId inode;
 };
 
 // Records `error` as the outcome of an open, unless an AddOpenRequest with this id came first.
@@ -278,14 +297,19 @@ struct AdmitReopeningRequest {
   RequestId id;
   InodeId inode;
   LockOwnerId owner;
+  // From feature version 5.
+  bool is_for_writing = false;
 };
 
 struct HoldQuery {
   InodeId inode;
   RequestId open_id;
+  // The client has also removed the inode. From feature version 5.
+  bool is_temporary_file = false;
 };
 
-// Returns each inode that its client open_id.session has open, or may still open with open_id.
+// Returns each inode that its client open_id.session has open, or may still open with open_id, and
+// each temporary file that the machine of an ended client may still reclaim.
 struct FindHeldInodesRequest {
   static constexpr MethodId kMethod{526};
   using Response = std::vector<InodeId>;
@@ -367,8 +391,11 @@ struct CloseOpenRequest {
   NfsStateId state;
 };
 
-// Returns, for each open or lock state, the share access of its open. A fenced state (see
-// ReclaimTable) has NFS4ERR_IO.
+// Accompanies the share access of a state that must not write; see FileStates::fenced_numbers.
+inline constexpr uint32_t kWritesAreFenced = uint32_t{1} << 31;
+
+// Returns, for each open or lock state, the result of FileStates::get_share_access. A fenced state
+// of an ended client (see ReclaimTable) has NFS4ERR_IO.
 struct CheckStatesRequest {
   static constexpr MethodId kMethod{516};
   using Response = std::vector<Result<uint32_t>>;

@@ -8,6 +8,8 @@ namespace {
 // Each row that is not cached restarts the step.
 constexpr size_t kStatesPerPurgeStep = 64;
 constexpr size_t kReservationsPerPurgeStep = 512;
+// Covers the opens that had found a cached name before the first refusal made Linux discard it.
+constexpr Duration kSecondRefusalDelay = 250ms;
 
 Key make_states_key(InodeId inode, SessionId client) {
   return {Table::kNfsFileStates, inode.value, client.value};
@@ -107,13 +109,12 @@ void OpenTable::store_states(storage::View& view, const Hold& hold, const FileSt
 }
 
 template <typename Change>
-Task<std::invoke_result_t<Change&, FileStates&>> OpenTable::change_states(RequestId id,
-                                                                          InodeId inode,
-                                                                          Change change) {
+Task<std::invoke_result_t<Change&, storage::View&, FileStates&>> OpenTable::change_states(
+    RequestId id, InodeId inode, Change change) {
   const Hold hold{inode, id.session};
   return mutate_client_state(leader_, registry_, id, [this, hold, change](storage::View& view) {
     FileStates states = load_states(view, hold);
-    auto reply = change(states);
+    auto reply = change(view, states);
     // An undone open is both a change and an error.
     store_states(view, hold, states);
     return reply;
@@ -123,10 +124,10 @@ Task<std::invoke_result_t<Change&, FileStates&>> OpenTable::change_states(Reques
 template <typename T>
 Result<T> OpenTable::apply_fence(storage::View& view, SessionId client, const NfsStateId& state,
                                  Result<T> result) const {
-  if (!result && find_nfs_status(result.error()) == NfsStatus::kBadStateId &&
-      is_state_fenced_(view, client, state)) {
+  if (result || find_nfs_status(result.error()) != NfsStatus::kBadStateId) return result;
+  const std::optional<BootId> boot = find_boot_(client);
+  if (boot && ReclaimTable::is_state_fenced(view, *boot, state))
     return make_error(NfsStatus::kIoError);
-  }
   return result;
 }
 
@@ -137,13 +138,16 @@ bool OpenTable::is_reserved(InodeId inode) const {
 
 Task<Result<AddOpenResponse>> OpenTable::handle_request(AddOpenRequest request) {
   return change_states(
-      request.id, request.inode, [this, request](FileStates& states) -> Result<AddOpenResponse> {
+      request.id, request.inode,
+      [this, request](storage::View& view, FileStates& states) -> Result<AddOpenResponse> {
         const auto count = file_counts_.find(request.id.session);
         if (count != file_counts_.end() &&
             count->second >= leader_.get_options().sessions.held_inode_limit) {
           return make_error(NfsStatus::kNoSpace);
         }
-        ASSIGN_OR_RETURN(AddOpenResponse response, states.add_open(request));
+        const auto boot = request.is_reclaim ? find_boot_(request.id.session) : std::nullopt;
+        const bool has_lost_lock = boot && ReclaimTable::has_lost_lock(view, *boot, request.inode);
+        ASSIGN_OR_RETURN(AddOpenResponse response, states.add_open(request, has_lost_lock));
         response.needs_share_check = response.open.mode.deny != 0 || is_reserved(request.inode);
         return response;
       });
@@ -156,10 +160,25 @@ Task<Result<AddOpenResponse>> OpenTable::handle_request(FailOpenRequest request)
                                          });
 }
 
+Task<Result<rpc::Empty>> OpenTable::handle_request(FenceOpensRequest request) {
+  return change_states(request.id, request.inode,
+                       [](storage::View& /*view*/, FileStates& states) -> Result<rpc::Empty> {
+                         states.fence_writing_opens();
+                         return rpc::Empty();
+                       });
+}
+
 Task<Result<rpc::Empty>> OpenTable::handle_request(AdmitReopeningRequest request) {
-  return change_states(request.id, request.inode, [request](FileStates& states) {
-    return states.admit_reopening(request.owner);
-  });
+  const auto count_refusals = [&](storage::View& view) -> Result<size_t> {
+    return load_states(view, {request.inode, request.id.session}).count_refusals(request.owner);
+  };
+  CO_ASSIGN_OR_RETURN(const size_t refusal_count,
+                      co_await leader_.get_leadership().execute_step(count_refusals));
+  if (request.is_for_writing && refusal_count == 1) co_await sleep_for(kSecondRefusalDelay);
+  co_return co_await change_states(request.id, request.inode,
+                                   [&](storage::View& /*view*/, FileStates& states) {
+                                     return states.admit_reopening(request, refusal_count);
+                                   });
 }
 
 Task<Result<bool>> OpenTable::handle_request(CheckShareRequest request) {
@@ -182,12 +201,13 @@ Task<Result<bool>> OpenTable::handle_request(CheckShareRequest request) {
 }
 
 Task<Result<rpc::Empty>> OpenTable::handle_request(ResolveShareCheckRequest request) {
-  return change_states(request.id, request.added.open.id.inode,
-                       [request](FileStates& states) -> Result<rpc::Empty> {
-                         if (!request.has_conflict) return rpc::Empty();
-                         states.undo_open(request.added);
-                         return make_error(NfsStatus::kShareDenied);
-                       });
+  return change_states(
+      request.id, request.added.open.id.inode,
+      [request](storage::View& /*view*/, FileStates& states) -> Result<rpc::Empty> {
+        if (!request.has_conflict) return rpc::Empty();
+        states.undo_open(request.added);
+        return make_error(NfsStatus::kShareDenied);
+      });
 }
 
 Task<Result<rpc::Empty>> OpenTable::handle_request(ReleaseShareRequest request) {
@@ -201,14 +221,23 @@ Task<Result<rpc::Empty>> OpenTable::handle_request(ReleaseShareRequest request) 
 }
 
 Task<Result<NfsStateId>> OpenTable::handle_request(DowngradeOpenRequest request) {
-  return change_states(request.id, request.state.inode, [request](FileStates& states) {
-    return states.downgrade_open(request.state, request.mode);
-  });
+  return change_states(request.id, request.state.inode,
+                       [request](storage::View& /*view*/, FileStates& states) {
+                         return states.downgrade_open(request.state, request.mode);
+                       });
 }
 
 Task<Result<CloseOpenResponse>> OpenTable::handle_request(CloseOpenRequest request) {
-  return change_states(request.id, request.state.inode,
-                       [request](FileStates& states) { return states.close_open(request.state); });
+  return change_states(
+      request.id, request.state.inode,
+      [this, request](storage::View& /*view*/, FileStates& states) {
+        Result<CloseOpenResponse> response = states.close_open(request.state);
+        if (response && states.opens.empty() && reclaims_.is_inode_held(request.state.inode)) {
+          if (const std::optional<BootId> boot = find_boot_(request.id.session))
+            reclaims_.end_hold(*boot, request.state.inode);
+        }
+        return response;
+      });
 }
 
 Task<Result<CheckStatesRequest::Response>> OpenTable::handle_request(CheckStatesRequest request) {
@@ -236,33 +265,39 @@ Task<Result<LockTarget>> OpenTable::handle_request(PrepareLockRequest request) {
 }
 
 Task<Result<NfsStateId>> OpenTable::handle_request(RecordLockRequest request) {
-  return change_states(request.id, request.inode, [this, request](FileStates& states) {
-    Result<NfsStateId> state = states.record_lock(request);
-    if (state && leader_.get_router().get_map().feature_version >= kFeatureVersion5)
-      states.has_used_locks = true;
-    return state;
-  });
+  return change_states(
+      request.id, request.inode, [this, request](storage::View& /*view*/, FileStates& states) {
+        Result<NfsStateId> state = states.record_lock(request);
+        if (state && leader_.get_router().get_map().feature_version >= kFeatureVersion5)
+          states.has_used_locks = true;
+        return state;
+      });
 }
 
 Task<Result<file::LockList>> OpenTable::handle_request(UndoLockRequest request) {
-  return change_states(request.id, request.state.inode,
-                       [request](FileStates& states) { return states.undo_lock(request); });
+  return change_states(
+      request.id, request.state.inode,
+      [request](storage::View& /*view*/, FileStates& states) { return states.undo_lock(request); });
 }
 
 Task<Result<rpc::Empty>> OpenTable::handle_request(FreeStateRequest request) {
-  return change_states(request.id, request.state.inode,
-                       [request](FileStates& states) -> Result<rpc::Empty> {
-                         RETURN_IF_ERROR(states.free_lock_state(request.state));
-                         return rpc::Empty();
-                       });
+  return change_states(
+      request.id, request.state.inode,
+      [request](storage::View& /*view*/, FileStates& states) -> Result<rpc::Empty> {
+        RETURN_IF_ERROR(states.free_lock_state(request.state));
+        return rpc::Empty();
+      });
 }
 
 Task<Result<std::vector<InodeId>>> OpenTable::handle_request(FindHeldInodesRequest request) {
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<std::vector<InodeId>> {
         std::vector<InodeId> inodes;
-        for (const auto& [inode, id] : request.queries) {
-          if (!registry_.is_session_live(view, id.session)) continue;
+        for (const auto& [inode, id, is_temporary_file] : request.queries) {
+          if (!registry_.is_session_live(view, id.session)) {
+            if (is_temporary_file && reclaims_.is_inode_held(inode)) inodes.push_back(inode);
+            continue;
+          }
           const auto record = view.get_row<RequestRecord>(make_record_key(id));
           if (holds_.contains({inode, id.session}) || !record || record->sequence < id.sequence) {
             inodes.push_back(inode);

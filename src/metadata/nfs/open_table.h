@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "metadata/nfs/file_states.h"
+#include "metadata/nfs/reclaim_table.h"
 #include "metadata/session/session_registry.h"
 #include "runtime/task.h"
 #include "storage/view.h"
@@ -23,12 +24,15 @@ namespace reelfs::metadata::nfs {
 // and only the opens of a marked inode are compared with those of the other shards.
 class OpenTable {
  public:
-  // True if the state belongs to an ended client of the same machine; see ReclaimTable.
-  using FencePredicate = std::function<bool(storage::View&, SessionId, const NfsStateId&)>;
+  // See ClientTable::find_boot.
+  using BootFinder = std::function<std::optional<BootId>(SessionId)>;
 
-  OpenTable(LeaderContext& leader, const session::SessionRegistry& registry,
-            FencePredicate is_state_fenced)
-      : leader_(leader), registry_(registry), is_state_fenced_(std::move(is_state_fenced)) {}
+  OpenTable(LeaderContext& leader, const session::SessionRegistry& registry, ReclaimTable& reclaims,
+            BootFinder find_boot)
+      : leader_(leader),
+        registry_(registry),
+        reclaims_(reclaims),
+        find_boot_(std::move(find_boot)) {}
 
   Task<Status> load_indexes();
   // Runs in the step that erases the states of a client on an inode, after its last read.
@@ -44,6 +48,7 @@ class OpenTable {
 
   Task<Result<AddOpenResponse>> handle_request(AddOpenRequest request);
   Task<Result<AddOpenResponse>> handle_request(FailOpenRequest request);
+  Task<Result<rpc::Empty>> handle_request(FenceOpensRequest request);
   Task<Result<rpc::Empty>> handle_request(AdmitReopeningRequest request);
   Task<Result<bool>> handle_request(CheckShareRequest request);
   Task<Result<rpc::Empty>> handle_request(ResolveShareCheckRequest request);
@@ -66,10 +71,11 @@ class OpenTable {
 
   FileStates load_states(storage::View& view, const Hold& hold) const;
   void store_states(storage::View& view, const Hold& hold, const FileStates& states);
-  // Applies `change`, a function Result<T>(FileStates&), exactly once.
+  // Applies `change`, a function Result<T>(View&, FileStates&), exactly once.
   template <typename Change>
-  Task<std::invoke_result_t<Change&, FileStates&>> change_states(RequestId id, InodeId inode,
-                                                                 Change change);
+  Task<std::invoke_result_t<Change&, storage::View&, FileStates&>> change_states(RequestId id,
+                                                                                 InodeId inode,
+                                                                                 Change change);
   // Returns `result`, or NFS4ERR_IO for a fenced state. After NFS4ERR_BAD_STATEID, Linux would open
   // the file anew.
   template <typename T>
@@ -79,7 +85,8 @@ class OpenTable {
 
   LeaderContext& leader_;
   const session::SessionRegistry& registry_;
-  FencePredicate is_state_fenced_;
+  ReclaimTable& reclaims_;
+  BootFinder find_boot_;
   // The keys of the rows, as proposed. An open therefore never reads the disk for an absent row.
   absl::btree_set<Hold> holds_;
   absl::btree_map<SessionId, size_t> file_counts_;

@@ -26,6 +26,7 @@ void ReclaimTable::index_row(RowId id, WallTime end_time) {
   WallTime& indexed_time = end_times_by_group_[id.group][id.member];
   rows_by_end_time_.erase({std::exchange(indexed_time, end_time), id});
   rows_by_end_time_.emplace(end_time, id);
+  holds_.emplace(id.member, id.group);
 }
 
 void ReclaimTable::add_row(storage::View& view, RowId id) {
@@ -49,6 +50,7 @@ void ReclaimTable::erase_row(storage::View& view, RowId id) {
   const auto member = group->second.find(id.member);
   if (member == group->second.end()) return;
   rows_by_end_time_.erase({member->second, id});
+  holds_.erase({id.member, id.group});
   group->second.erase(member);
   if (group->second.empty()) end_times_by_group_.erase(group);
   view.erase_row(make_row_key(id));
@@ -72,6 +74,15 @@ bool ReclaimTable::contains_inode(storage::View& view, BootId boot, InodeId inod
 
 bool ReclaimTable::is_state_fenced(storage::View& view, BootId boot, const NfsStateId& state) {
   return view.get_value(make_row_key(make_state_row_id(boot, state))).has_value();
+}
+
+bool ReclaimTable::has_lost_lock(storage::View& view, BootId boot, InodeId inode) {
+  return !contains_inode(view, boot, inode) && is_state_fenced(view, boot, {.inode = inode});
+}
+
+bool ReclaimTable::is_inode_held(InodeId inode) const {
+  const auto hold = holds_.lower_bound({inode.value, 0});
+  return hold != holds_.end() && hold->first == inode.value;
 }
 
 Task<Status> ReclaimTable::erase_expired_rows() {

@@ -22,14 +22,14 @@ namespace reelfs::metadata::nfs {
 // expiry has the same value as the expired one.
 using BootId = StrongId<struct BootIdTag, uint64_t>;
 
-// The inodes that ended clients had open for writing without a lock. A machine may reclaim an open
-// for writing only on these, because another client may have taken any lock since. Erasing a row is
-// therefore always safe, and the table is bounded in size and in time. No request tells that a
-// machine has finished its reclaims, because each of its mounts may recover separately.
+// The inodes that ended clients had open for writing without a lock. A row proves that open, and at
+// feature version 4 only these inodes may be reclaimed for writing. No request tells that a machine
+// has finished its reclaims, because each of its mounts may recover separately. So the table is
+// bounded in size and in time. Without a row, only the machine's reclaim of a lock shows that lock.
 //
 // The table also has the fenced states: the opens for writing of the inodes that were locked. A
 // machine still uses such a state id if its reclaim has timed out. The number 0 stands for the
-// anonymous state id.
+// anonymous state id, and its row marks the inode as locked.
 class ReclaimTable {
  public:
   explicit ReclaimTable(LeaderContext& leader) : leader_(leader) {}
@@ -43,6 +43,13 @@ class ReclaimTable {
   void fence_state(storage::View& view, BootId boot, const NfsStateId& state);
   static bool contains_inode(storage::View& view, BootId boot, InodeId inode);
   static bool is_state_fenced(storage::View& view, BootId boot, const NfsStateId& state);
+  // True if the last client of `boot` that had `inode` open for writing also had a lock on it.
+  static bool has_lost_lock(storage::View& view, BootId boot, InodeId inode);
+
+  // True if a machine with a row of `inode` may still need it. The next leader forgets end_hold,
+  // which only prolongs the life of a removed file.
+  [[nodiscard]] bool is_inode_held(InodeId inode) const;
+  void end_hold(BootId boot, InodeId inode) { holds_.erase({inode.value, boot.value}); }
 
   // Erases the rows whose client ended more than nfs_reclaim_timeout ago.
   Task<Status> erase_expired_rows();
@@ -66,6 +73,8 @@ class ReclaimTable {
   // Both equal the rows as proposed.
   absl::btree_map<uint64_t, absl::btree_map<uint64_t, WallTime>> end_times_by_group_;
   absl::btree_set<std::pair<WallTime, RowId>> rows_by_end_time_;
+  // The member and the group of each row, until end_hold.
+  absl::btree_set<std::pair<uint64_t, uint64_t>> holds_;
 };
 
 }  // namespace reelfs::metadata::nfs

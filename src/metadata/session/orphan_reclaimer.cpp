@@ -4,6 +4,7 @@
 #include "metadata/leader_context.h"
 #include "metadata/maintenance/reclaim_inode.h"
 #include "metadata/nfs/messages.h"
+#include "metadata/orphan_row.h"
 #include "metadata/session/messages.h"
 #include "metadata/space_admission.h"
 #include "runtime/test_hooks.h"
@@ -56,6 +57,15 @@ bool is_space_needed(LeaderContext& leader) {
   const uint64_t low_space_bytes = leader.get_router().get_total_bytes() / kLowSpaceDivisor;
   return leader.get_space().is_restricted() ||
          leader.get_router().get_available_bytes().value_or(UINT64_MAX) <= low_space_bytes;
+}
+
+// Nobody can delete the temporary files of an expired NFS machine, which may never return.
+bool is_almost_full(LeaderContext& leader) {
+  constexpr uint64_t kAlmostFullDivisor = 50;
+  const ShardRouter& router = leader.get_router();
+  return router.get_write_limit().is_below_margin ||
+         router.get_available_bytes().value_or(UINT64_MAX) <=
+             router.get_total_bytes() / kAlmostFullDivisor;
 }
 
 }  // namespace
@@ -237,16 +247,23 @@ Task<Result<std::vector<InodeId>>> OrphanReclaimer::exclude_files_held_by_creato
     std::span<const InodeId> orphans) {
   std::set<InodeId> remaining_orphans;
   std::map<ShardId, nfs::FindHeldInodesRequest> requests;
+  const bool keeps_temporary_files =
+      leader_.get_router().get_map().feature_version >= kFeatureVersion5 &&
+      !is_almost_full(leader_);
   for (const InodeId inode : orphans) {
-    const auto load_open = [&](storage::View& view) -> Result<std::optional<CreatingOpen>> {
+    const auto make_query = [&](storage::View& view) -> Result<std::optional<nfs::HoldQuery>> {
       const Result<InodeRow> row = load_inode(view, inode);
-      return row ? row->creating_open : std::nullopt;
+      if (!row || !row->creating_open) return std::nullopt;
+      const auto [client, slot, sequence] = *row->creating_open;
+      const auto orphan = view.get_row<OrphanRow>(Key(Table::kOrphan, inode.value));
+      return nfs::HoldQuery{inode,
+                            {client, slot, sequence},
+                            keeps_temporary_files && orphan && orphan->remover == client};
     };
-    CO_ASSIGN_OR_RETURN(const auto open,
-                        co_await leader_.get_leadership().evaluate_step(load_open));
-    if (open) {
-      requests[get_home_shard(open->client)].queries.push_back(
-          {inode, {open->client, open->slot, open->sequence}});
+    CO_ASSIGN_OR_RETURN(const auto query,
+                        co_await leader_.get_leadership().evaluate_step(make_query));
+    if (query) {
+      requests[get_home_shard(query->open_id.session)].queries.push_back(*query);
     } else {
       remaining_orphans.insert(inode);
     }

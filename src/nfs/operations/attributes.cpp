@@ -220,6 +220,8 @@ Task<Status> execute_operation(Compound& compound, const SetAttributesOperation&
   if (request.size) {
     CO_RETURN_IF_ERROR(check_is_regular_file(handle.type));
     CO_ASSIGN_OR_RETURN(request.token, co_await authorize_write(compound, operation.state));
+    CO_RETURN_IF_ERROR(
+        co_await fence_anonymous_write(compound, operation.state, /*is_truncation=*/true));
   }
   if (operation.attributes.attributes != Bitmap()) {
     request.id = compound.make_request_id(OperationPhase::kExecute);

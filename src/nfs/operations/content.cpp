@@ -45,6 +45,8 @@ Task<Result<std::optional<OpenToken>>> authorize_state(Compound& compound, NfsSt
   if (compound.has_later_mutation())
     access = co_await compound.record_first_result(std::move(access));
   CO_RETURN_IF_ERROR(access);
+  if (share_access == kNfsShareWrite && (*access & home::kWritesAreFenced) != 0)
+    co_return make_error(NfsStatus::kIoError);
   if (!allows_access(*access, share_access)) co_return make_error(NfsStatus::kOpenMode);
   if ((*access & share_access) == 0) co_return std::nullopt;
   co_return gateway::issue_open_token(compound.get_map(), compound.get_client(), state.inode,
@@ -59,14 +61,15 @@ Task<Result<std::optional<OpenToken>>> authorize_write(Compound& compound, NfsSt
   co_return std::nullopt;
 }
 
-Task<Status> fence_anonymous_write(Compound& compound, NfsStateId state) {
+Task<Status> fence_anonymous_write(Compound& compound, NfsStateId state, bool is_truncation) {
   if (state != kAnonymousStateId || compound.get_map().feature_version < kFeatureVersion5)
     co_return Status();
   state.inode = compound.current_file->handle.inode;
   const Result<uint32_t> access = co_await fetch_share_access(compound, state);
   if (!access && !is_final_refusal(access)) co_return make_error(access.error());
-  if (has_nfs_status(access, NfsStatus::kIoError))
-    compound.defer_refusal(make_error(access.error()));
+  if (access ? (*access & home::kWritesAreFenced) != 0
+             : !is_truncation && has_nfs_status(access, NfsStatus::kIoError))
+    compound.defer_refusal(make_error(NfsStatus::kIoError));
   co_return Status();
 }
 

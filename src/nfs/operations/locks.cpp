@@ -149,7 +149,15 @@ Task<Status> execute_operation(Compound& compound, const LockOperation& operatio
                       make_file_lock(compound, operation.type, operation.offset, operation.length));
   // The locks of an ended client are lost. After NFS4ERR_NO_GRACE, Linux would stop reclaiming, and
   // open its remaining files anew, also those that it must not write.
-  if (operation.is_reclaim) co_return make_error(NfsStatus::kBadReclaim);
+  if (operation.is_reclaim) {
+    // The home shard may have no row of this lock. Linux writes nothing before its last reclaim.
+    if (compound.get_map().feature_version >= kFeatureVersion5) {
+      CO_RETURN_IF_ERROR(co_await compound.call_home(
+          home::FenceOpensRequest{compound.make_request_id(OperationPhase::kPrepare),
+                                  compound.current_file->handle.inode}));
+    }
+    co_return make_error(NfsStatus::kBadReclaim);
+  }
   home::PrepareLockRequest preparation{.state = operation.state};
   if (operation.is_new_owner) {
     preparation.new_owner = hash_state_owner(compound.get_map(), operation.owner);

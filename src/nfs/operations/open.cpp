@@ -125,12 +125,24 @@ class OpenExecution {
   }
 
   // State survives the failure of a node, so a machine reclaims only the opens of an ended client.
-  Task<Result<rpc::Empty>> check_reclaim(InodeId inode) {
+  // From feature version 5, the open of a locked file is fenced instead of refused, so that the
+  // machine reports its end with CLOSE.
+  Task<Status> check_reclaim(InodeId inode) {
     if (compound_.get_map().feature_version < kFeatureVersion4)
       co_return make_error(NfsStatus::kNoGrace);
+    const bool fences_opens = has_feature_version_5();
     // A row may expire before a resend.
-    co_return co_await compound_.record_first_result(co_await compound_.call_home(
-        home::CheckReclaimRequest{compound_.get_client(), inode, mode_.access}));
+    const Result<rpc::Empty> recorded =
+        co_await compound_.record_first_result(co_await compound_.call_home(
+            home::CheckReclaimRequest{compound_.get_client(), inode, mode_.access, fences_opens}));
+    if (!fences_opens || !has_nfs_status(recorded, NfsStatus::kIoError))
+      CO_RETURN_IF_ERROR(recorded);
+    is_reclaim_recorded_ = recorded.has_value();
+    co_return Status();
+  }
+
+  [[nodiscard]] bool has_feature_version_5() const {
+    return compound_.get_map().feature_version >= kFeatureVersion5;
   }
 
   [[nodiscard]] bool preserves_unlinked_files() const {
@@ -147,7 +159,8 @@ class OpenExecution {
     if (remover != compound_.get_client()) co_return make_error(NfsStatus::kStale);
     co_return co_await compound_.call_home(
         home::AdmitReopeningRequest{compound_.make_request_id(OperationPhase::kPrepare), inode,
-                                    hash_state_owner(compound_.get_map(), operation_.owner)});
+                                    hash_state_owner(compound_.get_map(), operation_.owner),
+                                    requests_change() && has_feature_version_5()});
   }
 
   // Returns a regular file that the caller may open.
@@ -266,13 +279,13 @@ class OpenExecution {
   // To execute a file, a client opens it for reading.
   [[nodiscard]] Status check_permissions(const Attributes& attributes) const {
     if (operation_.claim == Claim::kReclaim) {
-      // The mode may never have allowed the open, or may have changed since. check_reclaim has
-      // found the machine's open for writing, and an owner could change the mode.
+      // The mode may never have allowed the open, or may have changed since. A row proves the
+      // machine's open for writing, and an owner could change the mode.
       if (requests_change()) RETURN_IF_ERROR(compound_.check_export_is_writable());
       if (compound_.get_credentials().user == attributes.user) return {};
-    } else if (requests_change()) {
-      RETURN_IF_ERROR(compound_.check_access(attributes, kAccessWrite));
     }
+    if (requests_change() && !is_reclaim_recorded_)
+      RETURN_IF_ERROR(compound_.check_access(attributes, kAccessWrite));
     if ((mode_.access & kNfsShareRead) == 0 || compound_.check_access(attributes, kAccessExecute))
       return {};
     return compound_.check_access(attributes, kAccessRead);
@@ -296,10 +309,13 @@ class OpenExecution {
         request.authorizing_root =
             compound_.current_file->authorization.select_grant(is_change).root;
       }
-      // A refused reclaim would discard the client's buffered data.
-      request.excludes_other_writers = (mode_.access & kNfsShareWrite) != 0 &&
-                                       operation_.claim != Claim::kReclaim &&
-                                       compound_.get_map().feature_version >= kFeatureVersion5;
+      if (has_feature_version_5()) {
+        request.is_reclaim = operation_.claim == Claim::kReclaim;
+        // A refused reclaim would discard the client's buffered data.
+        request.excludes_other_writers =
+            (mode_.access & kNfsShareWrite) != 0 && !request.is_reclaim;
+        request.truncates = changes_.size.has_value();
+      }
       co_return co_await compound_.call_home(request);
     }
     if (is_transient(found.error().code) || (!compound_.may_be_resend() && !changes_.size)) {
@@ -347,6 +363,7 @@ class OpenExecution {
   Bitmap set_attributes_;
   std::optional<uint64_t> counter_before_;
   bool is_own_creation_ = false;
+  bool is_reclaim_recorded_ = false;
 };
 
 }  // namespace

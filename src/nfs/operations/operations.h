@@ -78,9 +78,10 @@ Task<Result<std::optional<OpenToken>>> authorize_state(Compound& compound, NfsSt
 // The same for a change of the file's content. Defers the refusals of `state` and of the export.
 Task<Result<std::optional<OpenToken>>> authorize_write(Compound& compound, NfsStateId state);
 // Defers NFS4ERR_IO if `state` is anonymous and the machine has lost a lock on the current file.
-// Linux uses that state id for the open whose reclaim has timed out. SETATTR is exempt, because a
-// truncation by path has it too.
-Task<Status> fence_anonymous_write(Compound& compound, NfsStateId state);
+// Linux uses that state id for the open whose reclaim has timed out. A truncation by path has it
+// too, so that is refused only while the machine has a fenced open.
+Task<Status> fence_anonymous_write(Compound& compound, NfsStateId state,
+                                   bool is_truncation = false);
 
 // ranges.cpp
 Task<Status> execute_operation(Compound& compound, const AllocateOperation& operation);

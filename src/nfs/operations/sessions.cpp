@@ -15,13 +15,18 @@ constexpr uint32_t kMaximumCachedReplySize = 8192;
 // SEQ4_STATUS_CB_PATH_DOWN_SESSION as a loss of state, and revokes each file that holds a lock.
 constexpr std::string_view kMacOsImplementationDomain = "apple.com";
 
-// Linux sends "Linux RELEASE VERSION MACHINE". An earlier release fails to decode an attribute that
-// it does not know.
+// Linux sends "Linux RELEASE VERSION MACHINE".
+constexpr std::string_view kLinuxPrefix = "Linux ";
+
+bool is_linux(const std::optional<ImplementationId>& implementation) {
+  return implementation && implementation->name.starts_with(kLinuxPrefix);
+}
+
+// An earlier release fails to decode an attribute that it does not know.
 bool accepts_change_type(const std::optional<ImplementationId>& implementation) {
-  constexpr std::string_view kPrefix = "Linux ";
   constexpr std::pair kMinimumRelease{5, 14};
-  if (!implementation || !implementation->name.starts_with(kPrefix)) return false;
-  const std::string_view text = implementation->name.substr(kPrefix.size());
+  if (!is_linux(implementation)) return false;
+  const std::string_view text = implementation->name.substr(kLinuxPrefix.size());
   std::pair release{0, 0};
   const char* const separator = std::from_chars(text.begin(), text.end(), release.first).ptr;
   if (separator == text.end()) return false;
@@ -110,6 +115,8 @@ Task<Status> execute_operation(Compound& compound, const ExchangeIdOperation& op
   const std::string& address = compound.get_peer_address();
   request.host = address.substr(0, address.rfind(':'));
   request.accepts_change_type = accepts_change_type(operation.implementation);
+  request.is_linux =
+      is_linux(operation.implementation) && compound.get_map().feature_version >= kFeatureVersion5;
   const ShardId shard(request.owner.front() % compound.get_map().session_shard_count);
   CO_ASSIGN_OR_RETURN(const home::ExchangeIdResponse response,
                       co_await call_shard(compound.get_services().router, shard, request));

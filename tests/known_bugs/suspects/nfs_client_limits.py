@@ -164,9 +164,33 @@ def check_killed_lock(guest, other, proxy):
     return conflict_count > 0, f"two machines held the lock in {conflict_count} of 5 rounds"
 
 
+def append_under_lock(path, data):
+    with open(path, "ab", buffering=0) as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        file.write(data)
+
+
+def rewrite_header(descriptor):
+    fcntl.lockf(descriptor, fcntl.LOCK_EX)
+    for header in (b"dirty", b"clean"):
+        os.pwrite(descriptor, header, 0)
+        os.fsync(descriptor)
+    os.close(descriptor)
+
+
+def check_zeroed_page(guest, other, proxy):
+    other.call_function(write_durably, "/mnt/records", b"clean")
+    holder = guest.start_process()
+    descriptor = holder.call_function(os.open, "/mnt/records", os.O_RDWR)
+    other.call_function(append_under_lock, "/mnt/records", b"R" * 6000)
+    holder.call_function(rewrite_header, descriptor)
+    zero_count = other.call_function(read_file, "/mnt/records").count(0)
+    return zero_count > 0, f"{zero_count} appended bytes became zeros"
+
+
 SERVERS = {"reelfs": lambda cluster: cluster.addresses[0], "ganesha": start_ganesha, "knfsd": start_knfsd}
 CHECKS = {"setuid": check_setuid, "parent": check_parent, "reopening": check_reopening, "appends": check_appends,
-          "killed_lock": check_killed_lock, "republished_name": check_republished_name}
+          "killed_lock": check_killed_lock, "republished_name": check_republished_name, "zeroed_page": check_zeroed_page}
 
 
 def check_limits(binary, work_directory, is_control):

@@ -41,7 +41,24 @@ class NfsAbandonedRequest : public NfsTest {
     frame_ = nfs_.open_file("frame");
     nfs_.write_file(frame_, 0, "pixels");
   }
+  void start_linux_session() {
+    nfs_.owner = "linux";
+    nfs_.implementation = {.name = "Linux 4.18.0 #1 x86_64"};
+    nfs_.start_session();
+  }
+  void run_slow_removals() {
+    for (const char* name : {"first", "second", "third"}) native_.create_file(kRootInode, name);
+    simulator_.get_network().set_conditions(kSlowNetwork);
+    for (const char* name : {"first", "second", "third"}) {
+      NfsStatus status = NfsStatus::kDelay;
+      for (int count = 0; count < 6 && status == NfsStatus::kDelay; ++count)
+        status = nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{name}).status;
+      EXPECT_EQ(status, NfsStatus::kOk);
+    }
+    simulator_.get_network().set_conditions({});
+  }
 
+  static constexpr NetworkConditions kSlowNetwork{.minimum_delay = 160ms, .maximum_delay = 161ms};
   OpenedFile frame_;
   uint32_t last_slot_ = 0;
 };
@@ -204,36 +221,80 @@ TEST_F(NfsAbandonedRequest, KnownIssueDoesNotRunAfterAShortPause) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, NfsStatus::kNotFound), "status");
 }
 
-// The check is expected to fail, because the timeout follows the recent latency.
-TEST_F(NfsAbandonedRequest, KnownIssueDoesNotRunLateAfterSlowRemovals) {
-  for (const char* name : {"first", "second", "third"}) native_.create_file(kRootInode, name);
-  simulator_.get_network().set_conditions({.minimum_delay = 160ms, .maximum_delay = 161ms});
-  for (const char* name : {"first", "second", "third"}) {
-    NfsStatus status = NfsStatus::kDelay;
-    for (int count = 0; count < 6 && status == NfsStatus::kDelay; ++count)
-      status = nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{name}).status;
-    ASSERT_EQ(status, NfsStatus::kOk);
+// The node is paused before it reads the request, and then while it announces that.
+TEST_F(NfsAbandonedRequest, DoesNotRunLateAfterSlowRemovals) {
+  for (const Duration delay : {Duration(), Duration(500us)}) {
+    run_slow_removals();
+    nfs_.send_record(nfs_.make_call(PutRootHandleOperation(), RemoveOperation{"frame"}).record);
+    simulator_.run_for(delay);
+    set_first_node_paused(true);
+    simulator_.run_for(850ms);
+    set_first_node_paused(false);
+    ASSERT_TRUE(nfs_.receive_record());
+    ASSERT_NO_FATAL_FAILURE(expect_intact_frame());
   }
-  simulator_.get_network().set_conditions({});
-  set_first_node_paused(true);
-  nfs_.send_record(nfs_.make_call(PutRootHandleOperation(), RemoveOperation{"frame"}).record);
-  simulator_.run_for(850ms);
-  set_first_node_paused(false);
-  ASSERT_TRUE(nfs_.receive_record());
-  const NfsStatus status =
-      nfs_.run_compound(PutRootHandleOperation(), LookupOperation{"frame"}).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, NfsStatus::kNotFound), "status");
 }
 
-// The check is expected to fail, because the second request differs from a resend only in its RPC
-// transaction id, which a client may also change in a resend.
-TEST_F(NfsAbandonedRequest, KnownIssueEqualRequestWithTheSequenceOfAKilledOneRuns) {
+// The check is expected to fail: no removal would finish if the timeout were below the latency.
+TEST_F(NfsAbandonedRequest, KnownIssueDoesNotRunLateInASlowCluster) {
+  run_slow_removals();
+  simulator_.get_network().set_conditions(kSlowNetwork);
+  const Duration send_time = simulator_.get_time();
+  const NfsStatus status =
+      nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{"frame"}).status;
+  simulator_.get_network().set_conditions({});
+  ASSERT_GT(simulator_.get_time() - send_time, 800ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, NfsStatus::kOk), "status");
+}
+
+// TCP delivers the requests behind the first when that is acknowledged, so after its reply.
+TEST_F(NfsAbandonedRequest, DoesNotRunBehindAnotherKilledCallAfterANetworkOutage) {
+  start_linux_session();
+  simulator_.run_for(10s);
+  nfs_.run_compound(PutRootHandleOperation(), LookupOperation{"frame"});
+  const auto remove_frame = [&] {
+    return nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{"frame"}).status;
+  };
+  EXPECT_EQ(remove_frame(), NfsStatus::kUncachedReply);
+  EXPECT_EQ(native_.find_inode(kRootInode, "frame"), frame_.state.inode);
+  EXPECT_EQ(remove_frame(), NfsStatus::kOk);
+}
+
+// The check is expected to fail, because the round trip is longer than the server assumes.
+TEST_F(NfsAbandonedRequest, KnownIssueDoesNotRunBehindAnotherKilledCallOfADistantMachine) {
+  start_linux_session();
+  simulator_.run_for(10s);
+  nfs_.run_compound(PutRootHandleOperation(), LookupOperation{"frame"});
+  simulator_.run_for(50ms);
+  const NfsStatus status =
+      nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{"frame"}).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, NfsStatus::kOk), "status");
+}
+
+TEST_F(NfsAbandonedRequest, EqualRequestWithTheSequenceOfAKilledOneRuns) {
+  start_linux_session();
+  const auto killed = nfs_.make_call(PutRootHandleOperation(), RemoveOperation{"absent"});
+  ASSERT_EQ(nfs_.send_call(killed).status, NfsStatus::kNotFound);
+  native_.create_file(kRootInode, "absent");
+  EXPECT_EQ(nfs_.send_call(killed).status, NfsStatus::kNotFound);
+  --nfs_.sequence;
+  for (const NfsStatus expected : {NfsStatus::kFalseRetry, NfsStatus::kOk})
+    EXPECT_EQ(nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{"absent"}).status,
+              expected);
+}
+
+// The check is expected to fail: Linux also changes the transaction id of a resend, if the call's
+// connection was removed.
+TEST_F(NfsAbandonedRequest, KnownIssueEqualRequestOnANewConnectionRuns) {
+  start_linux_session();
   ASSERT_EQ(nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{"absent"}).status,
             NfsStatus::kNotFound);
   native_.create_file(kRootInode, "absent");
   --nfs_.sequence;
+  nfs_.connect_to(NodeId(0));
   const NfsStatus status =
       nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{"absent"}).status;
+  ASSERT_NE(status, NfsStatus::kFalseRetry);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, NfsStatus::kOk), "status");
 }
 
@@ -289,6 +350,17 @@ TEST_F(NfsMultipleConnections, IdleConnectionsStayAttached) {
   simulator_.run_for(75s);
   use_all_connections(1, second_slot_sequence_);
   EXPECT_EQ(count_removal_delays(), 0);
+}
+
+TEST_F(NfsMultipleConnections, EqualRequestWithTheSequenceOfAKilledOneIsRepeated) {
+  start_linux_session();
+  use_all_connections(0, nfs_.sequence);
+  const SequenceOperation sequence{nfs_.session, ++nfs_.sequence};
+  for (const NfsStatus expected : {NfsStatus::kNotFound, NfsStatus::kFalseRetry}) {
+    const auto call =
+        nfs_.make_raw_call(sequence, PutRootHandleOperation(), RemoveOperation{"absent"});
+    EXPECT_EQ(get_next_connection().send_call(call).status, expected);
+  }
 }
 
 // A proxy can deliver a request arbitrarily late, so no timeout of the server applies.

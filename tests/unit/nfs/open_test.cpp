@@ -148,5 +148,34 @@ TEST_F(NfsOpen, OnlyTheRemoverReopensAFileWithoutLinksAndOnlyWhileItIsOpen) {
     EXPECT_EQ(nfs_.send_call(make_reopening(nfs_)).status, NfsStatus::kStale);
 }
 
+// Linux sends an open through /proc three times, and one of a cached name only once.
+TEST_F(NfsOpen, ConcurrentOpensForWritingDoNotReachARemovedFile) {
+  const OpenedFile read = nfs_.open_file("read", kNfsShareRead);
+  const OpenedFile written = nfs_.open_file("written");
+  for (const char* name : {"read", "written"})
+    ASSERT_EQ(nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{name}).status,
+              NfsStatus::kOk);
+  const OpenOperation open{.share_access = kNfsShareWrite,
+                           .owner = {.name = "open owner"},
+                           .claim = OpenOperation::Claim::kHandle};
+  for (int count = 0; count < 3; ++count)
+    EXPECT_EQ(nfs_.run_compound(PutHandleOperation{read.handle}, open).status, NfsStatus::kStale);
+
+  constexpr uint32_t kOpenCount = 4;
+  for (uint32_t slot = 1; slot <= kOpenCount; ++slot) {
+    nfs_.send_record(nfs_.make_raw_call(SequenceOperation{nfs_.session, 1, slot, slot},
+                                        PutHandleOperation{written.handle}, open)
+                         .record);
+    simulator_.run_for(50ms);
+  }
+  for (uint32_t count = 0; count < kOpenCount; ++count) {
+    const Bytes record = nfs_.receive_record().value();
+    XdrDecoder decoder(record.get_view());
+    decoder.read_value<AcceptedReplyHeader>();
+    EXPECT_EQ(decoder.read_value<NfsStatus>(), NfsStatus::kStale);
+  }
+  EXPECT_EQ(nfs_.run_compound(PutHandleOperation{written.handle}, open).status, NfsStatus::kOk);
+}
+
 }  // namespace
 }  // namespace reelfs::nfs

@@ -35,6 +35,33 @@ class NfsReclaim : public NfsTest {
     file.state = reply.get_result().state;
     return reply.status;
   }
+  NfsStatus reclaim_lock(const OpenedFile& file) {
+    LockOperation lock = NfsClient::make_first_lock(file, 0, 1);
+    lock.is_reclaim = true;
+    return nfs_.run_compound(PutHandleOperation{file.handle}, lock).status;
+  }
+  NfsStatus try_write(const OpenedFile& file) {
+    return nfs_
+        .run_compound(PutHandleOperation{file.handle},
+                      WriteOperation{.state = file.state, .data = "c"})
+        .status;
+  }
+  // The reclaim must succeed.
+  NfsStatus reclaim_and_write(OpenedFile& file, uint32_t share_access = kNfsShareBoth,
+                              std::string_view owner = "open owner") {
+    EXPECT_EQ(reclaim_file(file, share_access, owner), NfsStatus::kOk);
+    return try_write(file);
+  }
+  OpenedFile create_temporary_file() {
+    OpenedFile file = nfs_.open_file("temporary");
+    EXPECT_EQ(nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{"temporary"}).status,
+              NfsStatus::kOk);
+    nfs_.write_file(file, 0, "synced");
+    return file;
+  }
+  bool has_inode(const OpenedFile& file) {
+    return native_.send_copy(GetAttributesRequest{file.state.inode}).has_value();
+  }
   size_t count_rows() {
     const metadata::Key table(metadata::Table::kNfsReclaimableOpen);
     return call_home_shard(
@@ -76,14 +103,15 @@ TEST_F(NfsReclaim, ExpiredMachineWritesOnlyTheFilesThatItHadNotLocked) {
   restart_all_nodes();
 
   nfs_.start_reclaim();
-  EXPECT_EQ(reclaim_file(locked), NfsStatus::kIoError);
-  EXPECT_EQ(reclaim_file(locked, kNfsShareWrite, "other user"), NfsStatus::kIoError);
+  EXPECT_EQ(reclaim_and_write(locked), NfsStatus::kIoError);
+  OpenedFile other = locked;
+  EXPECT_EQ(reclaim_and_write(other, kNfsShareWrite, "other user"), NfsStatus::kIoError);
   EXPECT_EQ(reclaim_file(locked, kNfsShareRead), NfsStatus::kOk);
   ASSERT_EQ(reclaim_file(unlocked), NfsStatus::kOk);
   ASSERT_EQ(nfs_.run_compound(ReclaimCompleteOperation()).status, NfsStatus::kOk);
   nfs_.write_file(unlocked, 0, "buffered");
-  EXPECT_EQ(reclaim_file(locked), NfsStatus::kIoError);
-  nfs_.close_file(unlocked);
+  EXPECT_EQ(reclaim_and_write(locked), NfsStatus::kIoError);
+  for (const OpenedFile& file : {locked, other, unlocked}) nfs_.close_file(file);
   simulator_.run_for(kReclaimTimeout + 1min);
   EXPECT_EQ(count_rows(), 0);
 }
@@ -96,12 +124,9 @@ TEST_F(NfsReclaim, ReclaimOfAnotherMountDoesNotEndThatOfTheFirst) {
   evict_client();
   nfs_.start_session();
   nfs_.start_reclaim();
-  EXPECT_EQ(reclaim_file(locked), NfsStatus::kIoError);
+  EXPECT_EQ(reclaim_and_write(locked), NfsStatus::kIoError);
   ASSERT_EQ(reclaim_file(unlocked), NfsStatus::kOk);
-  LockOperation lock = NfsClient::make_first_lock(unlocked, 0, 1);
-  lock.is_reclaim = true;
-  EXPECT_EQ(nfs_.run_compound(PutHandleOperation{unlocked.handle}, lock).status,
-            NfsStatus::kBadReclaim);
+  EXPECT_EQ(reclaim_lock(unlocked), NfsStatus::kBadReclaim);
 }
 
 TEST_F(NfsReclaim, TemporaryMountKeepsTheUnlockedFilesReclaimable) {
@@ -109,6 +134,7 @@ TEST_F(NfsReclaim, TemporaryMountKeepsTheUnlockedFilesReclaimable) {
   evict_client();
   nfs_.start_session();
   evict_client();
+  EXPECT_EQ(count_rows(), 1);
   nfs_.start_reclaim();
   EXPECT_EQ(reclaim_file(file), NfsStatus::kOk);
 }
@@ -175,10 +201,13 @@ TEST_F(NfsReclaim, RowsOfFinishedReclaimsDoNotDisplaceNewOnes) {
       files.push_back(nfs_.open_file(std::to_string(index)));
     evict_client();
     nfs_.start_session(boot_verifier);
+    // Only a row lets this user write.
+    nfs_.user = 1000;
     for (OpenedFile& file : files) {
-      ASSERT_EQ(reclaim_file(file), NfsStatus::kOk);
+      ASSERT_EQ(reclaim_file(file, kNfsShareWrite), NfsStatus::kOk);
       nfs_.close_file(file);
     }
+    nfs_.user = 0;
   }
 }
 
@@ -195,26 +224,142 @@ TEST_F(NfsReclaim, LaterEvictionsDoNotProlongARow) {
   EXPECT_EQ(reclaim_file(second), NfsStatus::kOk);
 }
 
-// The check is expected to fail: the requests equal those of an unrelated process of the machine.
-TEST_F(NfsReclaim, KnownIssueFormerHolderCannotWriteThroughANewOpen) {
+TEST_F(NfsReclaim, FormerHolderCannotWriteThroughANewOpen) {
+  OpenedFile file = nfs_.open_file("file");
+  nfs_.write_file(file, 0, "content");
+  lock_file(file);
+  evict_client();
+  nfs_.start_session();
+  ASSERT_EQ(reclaim_file(file), NfsStatus::kOk);
+  restart_all_nodes();
+
+  const std::string zero_size = encode_xdr(uint64_t{0});
+  const AttributeList truncation{{Attribute::kSize}, zero_size};
+  OpenOperation open = NfsClient::make_open("file");
+  open.owner.name = "other user";
+  const OpenedFile reopened{file.handle,
+                            nfs_.run_compound(PutRootHandleOperation(), open).get_result().state};
+  const PutHandleOperation handle{file.handle};
+  for (const NfsStateId& state : {file.state, reopened.state, kAnonymousStateId}) {
+    EXPECT_EQ(try_write({file.handle, state}), NfsStatus::kIoError);
+    EXPECT_EQ(nfs_.run_compound(handle, SetAttributesOperation{state, truncation}).status,
+              NfsStatus::kIoError);
+  }
+  open.attributes = truncation;
+  EXPECT_EQ(nfs_.run_compound(PutRootHandleOperation(), open).status, NfsStatus::kIoError);
+  EXPECT_EQ(nfs_.read_file(reopened), "content");
+
+  // The inode's shard releases the evicted client's lock meanwhile.
+  simulator_.run_for(10s);
+  const NfsStateId lock = lock_file(reopened);
+  EXPECT_EQ(try_write({file.handle, lock}), NfsStatus::kOk);
+  EXPECT_EQ(try_write(file), NfsStatus::kIoError);
+  const auto unlocked = nfs_.run_compound(handle, UnlockOperation{.state = lock, .length = 1});
+  EXPECT_EQ(try_write({file.handle, unlocked.get_result()}), NfsStatus::kIoError);
+
+  nfs_.close_file(file);
+  EXPECT_EQ(try_write(reopened), NfsStatus::kOk);
+  EXPECT_EQ(nfs_.run_compound(handle, SetAttributesOperation{kAnonymousStateId, truncation}).status,
+            NfsStatus::kOk);
+}
+
+TEST_F(NfsReclaim, FenceEndsWithTheLastOldOpenForWriting) {
+  OpenedFile first = nfs_.open_file("file");
+  OpenedFile second = first;
+  lock_file(first);
+  evict_client();
+  nfs_.start_session();
+  ASSERT_EQ(reclaim_file(first), NfsStatus::kOk);
+  ASSERT_EQ(reclaim_file(second, kNfsShareBoth, "other user"), NfsStatus::kOk);
+  nfs_.close_file(first);
+  EXPECT_EQ(try_write(second), NfsStatus::kIoError);
+  const OpenedFile reopened = nfs_.open_file("file");
+  EXPECT_EQ(try_write(reopened), NfsStatus::kIoError);
+  ASSERT_EQ(nfs_.run_compound(
+                    PutHandleOperation{second.handle},
+                    DowngradeOpenOperation{.state = second.state, .share_access = kNfsShareRead})
+                .status,
+            NfsStatus::kOk);
+  EXPECT_EQ(try_write(reopened), NfsStatus::kOk);
+}
+
+// The other user's open is reclaimed before the lock, and the third user's after it.
+TEST_F(NfsReclaim, ReclaimOfALockFencesAFileWithoutARow) {
+  OpenedFile locked = nfs_.open_file("locked");
+  OpenedFile unlocked = nfs_.open_file("unlocked");
+  lock_file(locked);
+  evict_client();
+  simulator_.run_for(kReclaimTimeout + 1min);
+  ASSERT_EQ(count_rows(), 0);
+  nfs_.start_reclaim();
+  OpenedFile other = locked;
+  ASSERT_EQ(reclaim_file(other, kNfsShareWrite, "other user"), NfsStatus::kOk);
+  ASSERT_EQ(reclaim_file(locked), NfsStatus::kOk);
+  ASSERT_EQ(reclaim_lock(locked), NfsStatus::kBadReclaim);
+  OpenedFile third = locked;
+  ASSERT_EQ(reclaim_file(third, kNfsShareWrite, "third user"), NfsStatus::kOk);
+  for (const OpenedFile& file : {locked, other, third}) {
+    EXPECT_EQ(try_write(file), NfsStatus::kIoError);
+    nfs_.close_file(file);
+  }
+  EXPECT_EQ(reclaim_and_write(unlocked), NfsStatus::kOk);
+}
+
+TEST_F(NfsReclaim, UnlockedOpenOfAnotherMountDoesNotUnfenceTheFirst) {
+  OpenedFile file = nfs_.open_file("file");
+  lock_file(file);
+  evict_client();
+  nfs_.start_session();
+  nfs_.open_file("file");
+  evict_client();
+  nfs_.start_reclaim();
+  ASSERT_EQ(reclaim_file(file), NfsStatus::kOk);
+  ASSERT_EQ(reclaim_lock(file), NfsStatus::kBadReclaim);
+  EXPECT_EQ(try_write(file), NfsStatus::kIoError);
+}
+
+TEST_F(NfsReclaim, ReclaimWithoutARowNeedsWritePermission) {
+  OpenedFile file = nfs_.open_file("file");
+  nfs_.close_file(file);
+  nfs_.user = 1000;
+  EXPECT_EQ(reclaim_file(file, kNfsShareWrite), NfsStatus::kAccessDenied);
+}
+
+// The check is expected to fail: nothing shows that the first mount still has the file open.
+TEST_F(NfsReclaim, KnownIssueFormerHolderCannotWriteBeforeItsReclaim) {
   lock_file(nfs_.open_file("file"));
   evict_client();
   nfs_.start_session();
-  const OpenedFile file = nfs_.open_file("file");
-  const NfsStatus status =
-      nfs_.run_compound(PutHandleOperation{file.handle}, WriteOperation{file.state}).status;
+  const NfsStatus status = try_write(nfs_.open_file("file"));
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, NfsStatus::kOk), "status");
 }
 
-// The check is expected to fail, because only an open holds a removed file.
-TEST_F(NfsReclaim, KnownIssueRemovedOpenFileOutlastsAnExpiry) {
-  OpenedFile file = nfs_.open_file("file");
-  remove_natively("file");
-  evict_client();
+TEST_F(NfsReclaim, RemovedOpenFileOutlastsAnExpiry) {
+  OpenedFile file = create_temporary_file();
+  for (int round = 0; round < 2; ++round) {
+    evict_client();
+    simulator_.run_for(1min);
+    restart_all_nodes();
+    simulator_.run_for(1min);
+    nfs_.start_reclaim();
+    ASSERT_EQ(reclaim_file(file), NfsStatus::kOk);
+    EXPECT_EQ(nfs_.read_file(file), "synced");
+  }
+  nfs_.close_file(file);
   simulator_.run_for(2min);
-  nfs_.start_reclaim();
-  const NfsStatus status = reclaim_file(file);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, NfsStatus::kOk), "status");
+  EXPECT_FALSE(has_inode(file));
+}
+
+TEST_F(NfsReclaim, OnlyATemporaryFileIsKeptAndOnlyUntilTheTimeout) {
+  const OpenedFile temporary = create_temporary_file();
+  const OpenedFile frame = nfs_.open_file("frame");
+  evict_client();
+  remove_natively("frame");
+  simulator_.run_for(2min);
+  EXPECT_TRUE(has_inode(temporary));
+  EXPECT_FALSE(has_inode(frame));
+  simulator_.run_for(kReclaimTimeout);
+  EXPECT_FALSE(has_inode(temporary));
 }
 
 // Covers each combination of two evictions, a lock before either, and a restart after either.
@@ -229,7 +374,7 @@ TEST_F(NfsReclaim, LockIsRememberedThroughRepeatedEvictionsAndLeaderChanges) {
       evict_client();
       if (choices[(2 * round) + 1]) restart_all_nodes();
       nfs_.start_reclaim();
-      EXPECT_EQ(reclaim_file(file), was_locked ? NfsStatus::kIoError : NfsStatus::kOk);
+      EXPECT_EQ(reclaim_and_write(file), was_locked ? NfsStatus::kIoError : NfsStatus::kOk);
     }
     ASSERT_EQ(nfs_.run_compound(ReclaimCompleteOperation()).status, NfsStatus::kOk);
   }
@@ -240,20 +385,19 @@ TEST_F(NfsReclaim, RefusalOfALockDoesNotEndTheReclaim) {
   evict_client();
   nfs_.start_reclaim();
   ASSERT_EQ(reclaim_file(file), NfsStatus::kOk);
-  LockOperation lock = NfsClient::make_first_lock(file, 0, 1);
-  lock.is_reclaim = true;
-  EXPECT_EQ(nfs_.run_compound(PutHandleOperation{file.handle}, lock).status,
-            NfsStatus::kBadReclaim);
+  EXPECT_EQ(reclaim_lock(file), NfsStatus::kBadReclaim);
 }
 
 TEST_F(NfsReclaim, AnotherBootNeitherUsesNorErasesTheRows) {
   OpenedFile file = nfs_.open_file("file");
   evict_client();
+  // Only a row lets this user write.
+  nfs_.user = 1000;
   nfs_.start_reclaim(/*boot_verifier=*/2);
-  EXPECT_EQ(reclaim_file(file), NfsStatus::kIoError);
+  EXPECT_EQ(reclaim_file(file, kNfsShareWrite), NfsStatus::kAccessDenied);
   ASSERT_EQ(nfs_.run_compound(ReclaimCompleteOperation()).status, NfsStatus::kOk);
   nfs_.start_reclaim();
-  EXPECT_EQ(reclaim_file(file), NfsStatus::kOk);
+  EXPECT_EQ(reclaim_file(file, kNfsShareWrite), NfsStatus::kOk);
 }
 
 TEST_F(NfsReclaim, RowsAreBoundedInNumberAndInTime) {
@@ -271,8 +415,7 @@ TEST_F(NfsReclaim, RowsAreBoundedInNumberAndInTime) {
   simulator_.run_for(kReclaimTimeout);
   EXPECT_EQ(count_rows(), 0);
   nfs_.start_reclaim();
-  EXPECT_EQ(reclaim_file(file), NfsStatus::kIoError);
-  EXPECT_EQ(reclaim_file(file, kNfsShareRead), NfsStatus::kOk);
+  EXPECT_EQ(reclaim_and_write(file), NfsStatus::kOk);
 }
 
 TEST_F(NfsUpgradeTest, ReclaimsAndPreservedFilesStartWithTheUpgrade) {
