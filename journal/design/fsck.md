@@ -121,4 +121,7 @@ That was not traced: it may be a compaction that each stop cancelled, or the log
 
 The check of file data is unchanged. It took 0.2 to 0.4 s for 5,000 chunks of 80 KiB. Every block row still passes through the command, which would limit `--trust-scrub` with a billion chunks.
 
+Beside `peak --rate 20000 --delete-after 15`, one check of 11.5 million inodes had 10,256 suspects, scanned the tree twice, and was clean after 62 s. One second of that run had a p99 of 2.6 s,
+in the half minute that includes the digests. On three nodes, 16 digests at a time occupy all 16 reader threads of each node; that cause was not confirmed.
+
 Not built: a sum of hashes per shard, which would take the command's work to nothing, but only on an idle cluster.

@@ -16,6 +16,10 @@ A first run, at 16,000 calls/s from only 600 sessions, fell behind; compaction t
 **More than half of the compaction is caused by tombstones.** A table file is marked when 12,288 of 16,384 consecutive rows are tombstones. One such compaction rewrote 507 MiB, the whole store, in 16.6 s, to drop 1% of its rows.
 A tombstone is dropped only where no lower file's key range covers it. The files of the last level span several tables and shards, so that is at the last level, even if the row never got there. Each shard has a few ranges with deletions, so nearly every file has one.
 
+The publish p99 on a quiet machine was not measured.
+
+A lookup of a random path's component cost about 110 us of server CPU time, at a load average of 110. The profile is flat: RocksDB's `Get` 23%, the kernel 20%, and the exceptions of cache misses about 5%.
+
 ## Options
 
 A separate program used RocksDB with the store's options, and every size and rate divided by 32: 40 shards, 94 million files, then 4,200 creates and deletions per second. The cells are millions of rows that compactions read. One run each.
