@@ -61,6 +61,7 @@ class Client {
   Task<bool> confirm_acl_support();
   // True once a node has reported feature version 5.
   [[nodiscard]] bool may_send_write_times() const { return has_acl_support_; }
+  [[nodiscard]] bool may_send_open_hints() const { return has_acl_support_; }
   // See ClusterFeatures::upload_size.
   [[nodiscard]] uint32_t get_upload_size() const {
     return upload_size_ != 0 ? upload_size_ : kMaximumTransferSize;

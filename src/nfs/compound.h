@@ -134,6 +134,10 @@ class Compound {
   // Returns an entry of the current directory. The root of another export enters that export.
   [[nodiscard]] SelectedFile make_child_file(InodeId inode, FileType type) const;
 
+  // Spares later requests with the handle of `child`, which is `name` in the current directory,
+  // the search of its links.
+  void record_child_name(const Attributes& child, const std::string& name) const;
+
   // These fail with NFS4ERR_NOFILEHANDLE, and the last two if the file has another type.
   Result<FileHandle> get_current_handle() const;
   Result<FileHandle> get_current_directory() const;

@@ -192,6 +192,13 @@ Task<Status> Compound::add_open_rights(const home::OpenState& open, Authorizatio
   co_return Status();
 }
 
+void Compound::record_child_name(const Attributes& child, const std::string& name) const {
+  if (child.link_count <= kMaximumUnhintedLinkCount || exports_->has_only_root_export()) return;
+  const FileHandle& directory = current_file->handle;
+  services_.gateway.get_authorizer().get_link_hints().record_entry(
+      child, directory.find_export_root(), {directory.inode, name});
+}
+
 InodeId Compound::get_export_root() const {
   return current_file->authorization.select_grant(/*is_change=*/false).root;
 }

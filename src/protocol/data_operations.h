@@ -8,10 +8,14 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "protocol/namespace_operations.h"
 #include "protocol/types.h"
 #include "rpc/method.h"
 
 namespace reelfs {
+
+// A gateway finds the export of a file with at most this many links by one read of them.
+inline constexpr uint32_t kMaximumUnhintedLinkCount = 16;
 
 struct OpenResponse {
   Attributes attributes;
@@ -35,6 +39,11 @@ struct OpenRequest {
   uint8_t access_mask = 0;
   bool is_already_held = false;
   RequestCapabilities capabilities;
+  // These two are for a client below an export, and need feature version 5. The gateway checks
+  // this probable link of the file before it searches all others.
+  std::optional<EntryName> found_entry;
+  // With a token of the session that has the same rights, the file need not be in the export.
+  std::optional<OpenToken> earlier_token;
 
   [[nodiscard]] static size_t estimate_response_size() { return kMaximumInlineResponseSize; }
 };

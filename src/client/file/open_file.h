@@ -35,6 +35,10 @@ struct OpenOptions {
   // Session::get_round_count() from before the lookup that found the inode. With it, an inode that
   // was unlinked after the lookup is opened, as in a local file system, and not reported as stale.
   std::optional<RoundCount> round_count_before_lookup;
+
+  [[nodiscard]] uint8_t get_required_rights() const {
+    return access_mask | (truncates ? kAccessWrite : 0);
+  }
 };
 
 struct CreateFileOptions {

@@ -215,16 +215,16 @@ Task<Result<std::string>> Session::read_symlink(InodeId inode) {
 
 Task<Result<std::unique_ptr<OpenFile>>> Session::open_file(Credentials credentials, InodeId inode,
                                                            OpenOptions options,
-                                                           bool may_use_cache) {
+                                                           OpenHints hints) {
   CO_RETURN_IF_ERROR(check_not_ended());
   if (squashes_root_) squash_root(credentials);
   std::shared_ptr<OpenInode> held = hold_found_inode(inode, options.round_count_before_lookup);
   const ContentGeneration generation = held->get_generation();
-  const uint8_t access_mask = options.access_mask | (options.truncates ? kAccessWrite : 0);
-  CO_ASSIGN_OR_RETURN(
-      OpenResponse response,
-      co_await cache_.open_file({id_, credentials, inode, access_mask, held->is_protected()},
-                                may_use_cache));
+  OpenRequest request{id_, credentials, inode, options.get_required_rights(), held->is_protected()};
+  const bool may_use_cache = hints.may_use_cache;
+  add_open_hints(request, std::move(hints));
+  CO_ASSIGN_OR_RETURN(OpenResponse response,
+                      co_await cache_.open_file(std::move(request), may_use_cache));
   held->mark_protected();
   // The content may predate a write or a lock that completed while the request was in flight.
   if (options.truncates || held->get_generation() != generation) response.content.reset();
@@ -240,12 +240,21 @@ Task<Result<std::unique_ptr<OpenFile>>> Session::open_file(Credentials credentia
                                        options, attributes, std::move(response.content), false);
 }
 
+void Session::add_open_hints(OpenRequest& request, OpenHints hints) const {
+  // Only a client below an export has capabilities.
+  if (!client_.may_send_open_hints() ||
+      client_.get_capabilities().find_inode(request.inode) == Capability())
+    return;
+  request.found_entry = std::move(hints.found_entry);
+  request.earlier_token = hints.earlier_token;
+}
+
 Task<Result<std::unique_ptr<OpenFile>>> Session::open_entry(Credentials credentials,
                                                             EntryName entry, OpenOptions options) {
   while (true) {
     options.round_count_before_lookup = get_round_count();
     CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await lookup_entry(credentials, entry));
-    auto file = co_await open_file(credentials, attributes.inode, options);
+    auto file = co_await open_file(credentials, attributes.inode, options, {.found_entry = entry});
     if (!has_error(file, ErrorCode::kStaleInode)) co_return file;
     record_coverage("client.entry_replaced_before_open");
   }
@@ -280,7 +289,7 @@ Task<Result<std::unique_ptr<OpenFile>>> Session::create_file(Credentials credent
     }
     if (attributes.type == FileType::kDirectory) co_return make_error(ErrorCode::kIsDirectory);
     if (attributes.type != FileType::kRegular) co_return make_error(ErrorCode::kAlreadyExists);
-    auto file = co_await open_file(credentials, attributes.inode, options.open);
+    auto file = co_await open_file(credentials, attributes.inode, options.open, {.found_entry = entry});
     if (!has_error(file, ErrorCode::kStaleInode)) co_return file;
   }
 }

@@ -25,6 +25,14 @@ using LockReleaseHandler = std::function<Task<>(InodeId)>;
 // Runs when the session ends with a granted lock whose release the shard has not confirmed.
 using LockLossHandler = std::function<void(const Session&)>;
 
+// What spares an open the search for the file's export. See OpenRequest.
+struct OpenHints {
+  // Without it, the servers check that the file is still in the client's export.
+  bool may_use_cache = true;
+  std::optional<EntryName> found_entry;
+  std::optional<OpenToken> earlier_token;
+};
+
 // A client's identity in the cluster: its exactly-once mutations, open files and locks.
 //
 // Calls wait through any failover and never return a transient error. Any number may run at once.
@@ -97,10 +105,11 @@ class Session {
                             RenameMode mode = RenameMode::kReplace);
   Task<Result<std::string>> read_symlink(InodeId inode);
 
-  // Without `may_use_cache`, the servers check that the file is still in the client's export.
   Task<Result<std::unique_ptr<OpenFile>>> open_file(Credentials credentials, InodeId inode,
                                                     OpenOptions options = {},
-                                                    bool may_use_cache = true);
+                                                    OpenHints hints = {});
+  // Has no effect unless the client is below an export, and the cluster accepts hints.
+  void add_open_hints(OpenRequest& request, OpenHints hints) const;
   // Looks `entry` up and opens it. A concurrent replacement of the entry causes no error.
   Task<Result<std::unique_ptr<OpenFile>>> open_entry(Credentials credentials, EntryName entry,
                                                      OpenOptions options = {});

@@ -164,6 +164,21 @@ std::optional<ConflictingEntry> LookupHistory::find_create_conflict(pid_t thread
   return ConflictingEntry{retry->conflict->attributes, retry->conflict->observation};
 }
 
+Task<> LookupHistory::begin_open_retry(pid_t thread_id, uint8_t access_mask) {
+  co_await begin_retry(thread_id, "");
+  obtain_thread(thread_id).retry->open_access_mask = access_mask;
+}
+
+Task<uint8_t> LookupHistory::find_repeated_open(pid_t thread_id) {
+  const auto get_access_mask = [this, thread_id]() -> uint8_t {
+    const std::optional<Retry>& retry = obtain_thread(thread_id).retry;
+    return retry ? retry->open_access_mask : 0;
+  };
+  // This ends the retry if the thread is in another call.
+  if (get_access_mask() != 0) co_await obtain_system_call(thread_id);
+  co_return get_access_mask();
+}
+
 // The kernel checks the parent for the rights to search and to write.
 bool LookupHistory::CreateConflict::record_getattr(KernelNodeId node) {
   if (start_getattr_count == 0) start_node = node;

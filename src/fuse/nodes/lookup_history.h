@@ -82,6 +82,12 @@ struct ConflictingEntry {
   LinkObservation observation;
 };
 
+// See open_retry.h.
+struct AdmittedFile {
+  InodeId inode;
+  OpenToken token;
+};
+
 class LookupHistory {
  public:
   LookupHistory(NodeTable& nodes, const FillHistory& fills) : nodes_(nodes), fills_(fills) {}
@@ -134,6 +140,14 @@ class LookupHistory {
   // Returns that entry during the repeated attempt. It has existed during the call, and another
   // create could fail with a second ESTALE.
   std::optional<ConflictingEntry> find_create_conflict(pid_t thread_id, const KernelName& name);
+  // Like begin_retry, for an open that needs the rights `access_mask`.
+  Task<> begin_open_retry(pid_t thread_id, uint8_t access_mask);
+  // Returns that mask during the repeated attempt, and otherwise 0.
+  Task<uint8_t> find_repeated_open(pid_t thread_id);
+  std::optional<AdmittedFile> exchange_admitted_file(pid_t thread_id,
+                                                     std::optional<AdmittedFile> file) {
+    return std::exchange(obtain_thread(thread_id).admitted_file, file);
+  }
   // Like begin_retry, for a `call` that the kernel is repeating after the ESTALE of `lookup`.
   void record_retry(pid_t thread_id, SystemCall call, const RecentLookups::Lookup& lookup);
   // Returns the directory of that lookup once, during the repeated call, and otherwise InodeId().
@@ -203,6 +217,7 @@ class LookupHistory {
     std::optional<KernelName> last_component;
     InodeId moved_directory;
     std::unique_ptr<CreateConflict> conflict;
+    uint8_t open_access_mask = 0;
 
     void transfer_state(auto& archive);
   };
@@ -222,6 +237,7 @@ class LookupHistory {
     bool continues_call = false;
     std::optional<KernelNodeId> checked_directory;
     KernelNodeId create_getattr_node;
+    std::optional<AdmittedFile> admitted_file;
     bool has_assumed_miss = false;
     bool has_stale_reply = false;
     // The names since the last step of a path walk. Only a rename has two.

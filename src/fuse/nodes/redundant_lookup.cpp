@@ -1,6 +1,7 @@
 #include "fuse/nodes/redundant_lookup.h"
 
 #include "fuse/caller/kernel_stack.h"
+#include "fuse/nodes/open_retry.h"
 #include "fuse/permissions/cached_lookup.h"
 #include "protocol/permissions.h"
 #include "topology/snapshots.h"
@@ -113,7 +114,7 @@ Task<Result<Attributes>> resolve_lookup(Request& request, const KernelName& name
   if (*reply && is_snapshot_directory((*reply)->inode) &&
       co_await replaces_empty_snapshot_directory(request, (*reply)->inode))
     co_return make_error(ErrorCode::kNotFound);
-  co_return std::move(*reply);
+  co_return co_await admit_repeated_open(request, name, std::move(*reply));
 }
 
 Task<Status> resolve_failed_create(Request& request, const KernelName& name, Error error,

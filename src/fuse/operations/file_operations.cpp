@@ -5,6 +5,7 @@
 
 #include "fuse/caller/process_status.h"
 #include "fuse/kernel/conversions.h"
+#include "fuse/nodes/open_retry.h"
 #include "fuse/nodes/redundant_lookup.h"
 #include "fuse/operations/dispatch.h"
 #include "fuse/operations/lock_operations.h"
@@ -15,7 +16,6 @@
 #include "fuse/page_cache/size_refresh.h"
 #include "fuse/page_cache/stale_pages.h"
 #include "fuse/page_cache/write_back.h"
-#include "fuse/permissions/export_membership.h"
 #include "protocol/permissions.h"
 
 namespace reelfs::fuse {
@@ -99,7 +99,7 @@ Task<> refresh_opened_pages(MountState& state, KernelNodeId node, client::OpenFi
 }
 
 Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file_info) {
-  client::Session& session = *request.get_session();
+  const client::Session& session = *request.get_session();
   client::OpenOptions options = convert_to_open_options(file_info.flags);
   const auto& observation = request.get_state().nodes.get_node(node).link_observation;
   if (observation && observation->session == session.get_id()) {
@@ -112,10 +112,7 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
     CO_RETURN_IF_ERROR(co_await drop_mapped_pages(request.get_state(), node));
     truncation.emplace(get_page_cache(request, node));
   }
-  const bool may_use_cache = is_known_to_be_exported(
-      request, request.get_state().nodes.get_node(node).last_file_name.parent);
-  CO_ASSIGN_OR_RETURN(auto file, co_await session.open_file(credentials, request.get_inode(node),
-                                                            options, may_use_cache));
+  CO_ASSIGN_OR_RETURN(auto file, co_await open_found_file(request, node, credentials, options));
   truncation.reset();
   co_await refresh_opened_pages(request.get_state(), node, *file, options);
   if (options.truncates) {

@@ -1,5 +1,6 @@
 #include "gateway/access/authorizer.h"
 
+#include "gateway/access/open_token.h"
 #include "gateway/request_validation.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
@@ -55,6 +56,9 @@ Task<Result<Authorization>> Authorizer::authorize_file(const ExportSet& exports,
                                                        TimePoint earliest_confirmation) {
   if (exports.has_only_root_export()) co_return exports.authorize_root(kRootInode);
   FileQuery query{exports, inode, goal, earliest_confirmation};
+  if (Authorization hinted = co_await authorize_hinted_link(query); goal.is_reached(hinted))
+    co_return hinted;
+  link_hints_.erase_hint(inode, goal.export_root);
   Authorization previous;
   for (int attempt = 0; attempt < kLinkSearchAttemptCount; ++attempt) {
     const size_t directory_count = query.directories.size();
@@ -74,6 +78,13 @@ Task<Result<Authorization>> Authorizer::authorize_file(const ExportSet& exports,
   co_return make_error(ErrorCode::kConflict, "inode {} keeps changing its directory", inode);
 }
 
+bool Authorizer::is_admitted_by_token(const OpenRequest& request) const {
+  const std::optional<OpenToken>& token = request.earlier_token;
+  return token && token->session == request.session &&
+         (request.access_mask & ~token->access_mask) == 0 &&
+         verify_open_token(router_.get_map(), request.inode, token).has_value();
+}
+
 Task<Status> Authorizer::record_refusal(metadata::RefuseRequest refusal) {
   CO_RETURN_IF_ERROR(check_request_id(refusal.id));
   CO_RETURN_IF_ERROR(
@@ -91,11 +102,33 @@ Task<Result<metadata::LinkPage>> Authorizer::read_links(InodeId inode, LinkId fi
   co_return metadata::LinkPage{std::vector(1, directory)};
 }
 
+// After an error, the search of all links decides.
+Task<Authorization> Authorizer::authorize_hinted_link(const FileQuery& query) {
+  const std::optional<LinkHint> hint = link_hints_.find_hint(query.inode, query.goal.export_root);
+  if (!hint || !co_await verify_hint(query.inode, *hint)) co_return Authorization();
+  record_coverage("authorizer.link_hint_verified");
+  co_return (co_await authorize_directory(query.exports, hint->directory,
+                                          query.earliest_confirmation))
+      .value_or(Authorization());
+}
+
+Task<bool> Authorizer::verify_hint(InodeId inode, const LinkHint& hint) {
+  if (const auto* name = std::get_if<std::string>(&hint.position)) {
+    if (!check_name(*name)) co_return false;
+    const Result<Attributes> found =
+        co_await reader_.look_up_entry({{kRootUser}, {hint.directory, *name}});
+    co_return found && found->inode == inode;
+  }
+  const auto page = co_await read_links(inode, std::get<LinkId>(hint.position));
+  co_return page && std::ranges::count(page->directories, hint.directory) > 0;
+}
+
 Task<Result<Authorization>> Authorizer::authorize_links(FileQuery& query) {
   Authorization authorization;
   bool has_directory = false;
   for (std::optional link = LinkId(); link && !query.goal.is_reached(authorization);) {
     CO_ASSIGN_OR_RETURN(const metadata::LinkPage page, co_await read_links(query.inode, *link));
+    record_coverage("authorizer.link_page_searched");
     std::vector<Task<>> searches;
     for (const InodeId directory : page.directories) {
       if (query.directories.try_emplace(directory).second)
@@ -108,6 +141,8 @@ Task<Result<Authorization>> Authorizer::authorize_links(FileQuery& query) {
       CO_RETURN_IF_ERROR(result);
       has_directory = true;
       authorization.add_grants(result->get_grants());
+      if (link != LinkId() && directory != InodeId() && query.goal.is_reached(*result))
+        link_hints_.store_hint(query.inode, query.goal.export_root, {directory, *link});
     }
     link = page.next_link;
   }

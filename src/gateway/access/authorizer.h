@@ -5,6 +5,7 @@
 #include "gateway/access/ancestor_finder.h"
 #include "gateway/access/authorization.h"
 #include "gateway/access/export_cache.h"
+#include "gateway/access/link_hints.h"
 #include "metadata/links/messages.h"
 #include "metadata/refusals.h"
 
@@ -32,6 +33,7 @@ class Authorizer {
       : router_(router),
         directory_router_(directory_router),
         parent_pointers_(reader.get_parent_pointers()),
+        reader_(reader),
         ancestor_finder_(reader),
         cache_(router, broker, map_lease) {}
 
@@ -46,11 +48,15 @@ class Authorizer {
   Task<Result<Authorization>> authorize_file(const ExportSet& exports, InodeId inode,
                                              LinkSearchGoal goal, TimePoint earliest_confirmation);
 
+  // True if OpenRequest::earlier_token is valid, and has the requested rights.
+  [[nodiscard]] bool is_admitted_by_token(const OpenRequest& request) const;
+
   // A front end refuses a mutation only through this, because an export may have allowed another
   // copy of it. Succeeds if that copy has succeeded, whose reply the mutation then replays.
   Task<Status> record_refusal(metadata::RefuseRequest refusal);
 
   [[nodiscard]] ExportCache& get_cache() { return cache_; }
+  [[nodiscard]] LinkHints& get_link_hints() { return link_hints_; }
 
  private:
   // The result of authorize_directory for each directory of a link.
@@ -65,6 +71,9 @@ class Authorizer {
   };
 
   Task<Result<metadata::LinkPage>> read_links(InodeId inode, LinkId first_link);
+  // Returns an empty result unless the hint for the file is right.
+  Task<Authorization> authorize_hinted_link(const FileQuery& query);
+  Task<bool> verify_hint(InodeId inode, const LinkHint& hint);
   // Reads the links once, and adds their directories to query.directories.
   Task<Result<Authorization>> authorize_links(FileQuery& query);
   // `directory` is InodeId() for a link that is not recorded.
@@ -73,8 +82,10 @@ class Authorizer {
   ShardRouter& router_;
   metadata::DirectoryRouter& directory_router_;
   const ParentPointers& parent_pointers_;
+  NamespaceReader& reader_;
   AncestorFinder ancestor_finder_;
   ExportCache cache_;
+  LinkHints link_hints_;
 };
 
 }  // namespace reelfs::gateway

@@ -120,6 +120,9 @@ Status ClientAccess::admit_request(Request& request) const {
   if constexpr (requires { request.held_directories; }) {
     for (InodeId& directory : request.held_directories) directory = convert_inode(directory);
   }
+  if constexpr (requires { request.found_entry; }) {
+    if (auto& entry = request.found_entry) entry->directory = convert_inode(entry->directory);
+  }
   if constexpr (Mutation<Request> && requires { request.entry; }) {
     // The client derives the owner from the inode number, which is not the true one here.
     if (request.entry.directory == kRootInode) request.id.prior_owner.reset();

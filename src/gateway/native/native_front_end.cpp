@@ -146,6 +146,9 @@ Task<Result<OpenResponse>> open_exported_file(Gateway& gateway, OpenRequest requ
                                               ClientAccess access, rpc::CallContext call) {
   Authorizer& authorizer = gateway.get_authorizer();
   const InodeId inode = request.inode;
+  if (authorizer.is_admitted_by_token(request))
+    co_return co_await gateway.execute_request(std::move(request));
+  const std::optional<EntryName> found_entry = std::exchange(request.found_entry, std::nullopt);
   InodeId directory;
   Result<OpenResponse> response = co_await gateway.execute_request(std::move(request), &directory);
   if (is_snapshot_inode(inode) || metadata::has_transient_error(response)) co_return response;
@@ -153,6 +156,10 @@ Task<Result<OpenResponse>> open_exported_file(Gateway& gateway, OpenRequest requ
     const Result<Authorization> authorization = co_await authorizer.authorize_directory(
         access.get_exports(), directory, find_earliest_confirmation(authorizer, call));
     if (authorization && !authorization->is_empty()) co_return response;
+  }
+  if (response && found_entry) {
+    authorizer.get_link_hints().record_entry(response->attributes, access.get_export_root(),
+                                             *found_entry);
   }
   CO_RETURN_IF_ERROR(
       co_await check_inode_is_exported(authorizer, access, inode, /*is_file=*/true, call));

@@ -148,6 +148,7 @@ void encode_entry(Compound& compound, const DirectoryEntry& entry, Bitmap reques
   const Attributes attributes =
       is_complete ? *entry.attributes : Attributes{.inode = entry.inode, .type = entry.type};
   const FileHandle handle = compound.make_child_file(entry.inode, entry.type).handle;
+  compound.record_child_name(attributes, entry.name);
   compound.get_output().write_values(true, entry.cookie, entry.name);
   encode_attributes(compound.get_output(), is_complete ? requested : requested & kEntryAttributes,
                     {compound.get_map(), handle, attributes, usage});

@@ -81,6 +81,7 @@ Task<Status> execute_operation(Compound& compound, const LookupOperation& operat
   SelectedFile child = compound.make_child_file(attributes.inode, attributes.type);
   if (child.authorization.is_empty()) co_return make_error(NfsStatus::kAccessDenied);
   child.attributes = attributes;
+  compound.record_child_name(attributes, operation.name);
   compound.current_file = child;
   co_return Status();
 }

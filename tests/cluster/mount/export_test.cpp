@@ -43,6 +43,22 @@ TEST_F(MountExportTest, SquashedRootGetsNoReferenceBelowAPrivateDirectory) {
   }
 }
 
+TEST_F(MountExportTest, ReplacedNameOpensAlthoughItsFilesHaveLinksOutsideTheExport) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir a/store; echo version | tee a/store/{a,b}{0..7} a/show/latest
+    for mount in a b; do
+      perl -e '$mount = shift; chdir $mount;
+        until (-e "../stop") {
+          link("store/$mount" . $count++ % 8, "show/$mount") && rename("show/$mount", "show/latest")
+            or die $!;
+        }' $mount &
+    done
+    trap 'touch stop; wait' EXIT
+    perl -e 'for (1..600) { open(F, "show/latest") or die $!; <F> eq "version\n" or die }'
+  )sh"));
+}
+
 TEST_F(MountExportTest, SquashedRootHasOnlyTheRightsOfItsGroups) {
   ASSERT_TRUE(mount_export("--read-write"));
   ASSERT_TRUE(

@@ -102,6 +102,22 @@ TEST_F(NfsExportHandle, EachLinkHasTheRulesOfItsOwnExport) {
   EXPECT_EQ(write_file(look_up_handle("show", "final", "frame")), NfsStatus::kReadOnly);
 }
 
+TEST_F(NfsExportHandle, HandleOfALateLinkNeedsNoSearchOfTheOthers) {
+  const InodeId inode = native_.create_file(show_, "frame");
+  const InodeId store = native_.run_task(session_.create_directory({}, {show_, "store"}))->inode;
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_TRUE(
+        is_ok(native_.run_task(session_.link_inode({}, inode, {store, std::to_string(index)}))));
+  }
+  ASSERT_TRUE(is_ok(native_.run_task(session_.link_inode({}, inode, {final_, "frame"}))));
+  set_export("/show/final", /*is_read_only=*/false);
+  const std::string handle = look_up_handle("show", "final", "frame");
+  EXPECT_EQ(change_mode(handle), NfsStatus::kOk);
+  EXPECT_EQ(simulator_.get_hooks().get_coverage_count("authorizer.link_page_searched"), 0);
+  ASSERT_TRUE(is_ok(native_.run_task(session_.remove_entry({}, {final_, "frame"}))));
+  EXPECT_GT(change_mode(handle), NfsStatus::kOk);
+}
+
 TEST_F(NfsExportHandle, OpenDoesNotTruncateAFileWhoseHandleIsReadOnly) {
   const OpenedFile frame = open_frame(look_up_handle("show", "final", "shot"));
   farm_.write_file(frame, 0, "pixels");
