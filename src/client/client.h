@@ -151,6 +151,8 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
     if constexpr (std::is_same_v<Request, CreateRequest>)
       router_.check_prediction(request, **final_reply);
     if constexpr (std::is_same_v<Request, WriteRequest>) router_.record_write(request.inode);
+    if constexpr (std::is_same_v<Request, RenameRequest>)
+      router_.record_rename(request.source.directory);
   }
   co_return std::move(*final_reply);
 }

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kOutputConnectionLifetime = 30min;
 // Bounds the connections that a client with many output directories leaves behind.
 constexpr Duration kOutputConnectInterval = 1min;
+// After a publish, only another publish moves the connection for this long.
+constexpr Duration kPublishPriorityPeriod = 10min;
 // A channel closes after one to two minutes without a request.
 constexpr Duration kOutputProbeInterval = 50s;
 constexpr Duration kOutputConnectTimeout = 1s;
@@ -37,11 +39,28 @@ void OutputConnection::record_create(InodeId directory, InodeId file) {
 
 void OutputConnection::record_write(InodeId file) {
   if (file != created_file_ || nodes_.uses_all_lanes()) return;
-  const ShardId shard = get_home_shard(file);
+  written_directory_ = directory_;
+  close_time_ = get_loop().get_time() + kOutputConnectionLifetime;
+  connect_to_leader(get_home_shard(file), next_write_connect_time_);
+}
+
+void OutputConnection::record_rename(InodeId source_directory) {
+  if (source_directory != written_directory_ || nodes_.uses_all_lanes()) return;
+  const ShardId shard = get_home_shard(source_directory);
   const TimePoint now = get_loop().get_time();
   close_time_ = now + kOutputConnectionLifetime;
-  if (shard == shard_ || now < next_connect_time_ || !locator_.find_leader(shard)) return;
-  next_connect_time_ = now + kOutputConnectInterval;
+  connect_to_leader(shard, next_publish_connect_time_);
+  if (shard != shard_) return;
+  next_write_connect_time_ = now + kPublishPriorityPeriod;
+  if (!std::exchange(has_published_, true))
+    next_publish_connect_time_ = now + kOutputConnectInterval;
+}
+
+void OutputConnection::connect_to_leader(ShardId shard, TimePoint& next_time) {
+  const TimePoint now = get_loop().get_time();
+  if (shard == shard_ || now < next_time || !locator_.find_leader(shard)) return;
+  next_time = now + kOutputConnectInterval;
+  has_published_ = false;
   shard_ = shard;
   node_index_.reset();
   tasks_.spawn_task(maintain_connection(shard, ++generation_));

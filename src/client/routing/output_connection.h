@@ -18,6 +18,9 @@ class OutputConnection {
 
   void record_create(InodeId directory, InodeId file);
   void record_write(InodeId file);
+  // A rename out of the directory of the last written file is a publish. That directory takes the
+  // connection from one that is only written, such as that of a log, and keeps it against those.
+  void record_rename(InodeId source_directory);
   // Returns true if the connection to the predicted leader of `shard` is open.
   bool try_use(ShardId shard);
   // Must follow each change of the predicted leaders.
@@ -31,6 +34,8 @@ class OutputConnection {
 
  private:
   rpc::Channel& get_channel(ShardId shard, size_t node_index);
+  // Has no effect before `next_time`, which it advances.
+  void connect_to_leader(ShardId shard, TimePoint& next_time);
   // The next publish would otherwise wait while the leader's lane reads every ancestor.
   Task<> fill_export_cache(ShardId shard, size_t node_index);
   // Keeps the channel from becoming idle, and follows the leader of `shard`, until close_time_.
@@ -41,15 +46,19 @@ class OutputConnection {
   // The last new file that is on its directory's home shard, and that directory.
   InodeId created_file_;
   InodeId directory_;
+  InodeId written_directory_;
   size_t remaining_lookup_count_ = 0;
   // Set while a maintain_connection task runs.
   std::optional<ShardId> shard_;
+  // A publish has gone to shard_.
+  bool has_published_ = false;
   // The node that has answered the last probe for shard_.
   std::optional<size_t> node_index_;
   // Of the only maintain_connection task that may continue.
   uint64_t generation_ = 0;
   TimePoint close_time_;
-  TimePoint next_connect_time_ = TimePoint::min();
+  TimePoint next_write_connect_time_ = TimePoint::min();
+  TimePoint next_publish_connect_time_ = TimePoint::min();
   WaitList connection_losses_;
   TaskScope tasks_;
 };

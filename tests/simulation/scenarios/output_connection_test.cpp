@@ -59,6 +59,24 @@ TEST_F(OutputConnectionTest, ManyDirectoriesCauseOneHandshakePerMinute) {
   EXPECT_EQ(get_coverage("client.output_connection_opened"), 1);
 }
 
+TEST_F(OutputConnectionTest, LogInAnotherDirectoryDoesNotTakeTheConnectionOfPublishes) {
+  InodeId logs = shot_;
+  for (int index = 0; get_home_shard(logs) == get_home_shard(shot_); ++index)
+    logs = client_.create_directory(kRootInode, std::to_string(index));
+  const auto write_log = [&](std::string name) {
+    const auto file = worker_.run_task(worker_.get_session().create_file({}, {logs, name})).value();
+    EXPECT_TRUE(is_ok(worker_.run_task(file->write_at(0, Bytes::copy_from("started")))));
+    EXPECT_TRUE(is_ok(worker_.run_task(file->close_file())));
+  };
+  write_log("first");
+  publish_frame(shot_);
+  EXPECT_EQ(publish_frame(shot_), 3);
+  simulator_.run_for(2min);
+  write_log("second");
+  simulator_.run_for(2min);
+  EXPECT_EQ(publish_frame(shot_), 3);
+}
+
 TEST_F(OutputConnectionTest, PublishIsForwardedAfterAReset) {
   publish_frame(shot_);
   worker_.get_process().reset_connections();
