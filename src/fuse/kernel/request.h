@@ -17,7 +17,9 @@ namespace reelfs::fuse {
 // runs, which the daemon cannot observe, so a timeout could start after its invalidation.
 class Request {
  public:
-  Request(MountState& state, fuse_req_t handle) : state_(state), handle_(handle) {}
+  Request(MountState& state, fuse_req_t handle) : state_(state), handle_(handle) {
+    state_.file_synchronizer.record_request(state_.kernel.get_request());
+  }
   Request(const Request&) = delete;
   Request& operator=(const Request&) = delete;
   ~Request();

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
+#include "fuse/kernel/kernel_request.h"
 #include "fuse/page_cache/size_refresh.h"
 #include "fuse/page_cache/stale_pages.h"
 #include "fuse/page_cache/write_back.h"
@@ -34,7 +35,28 @@ Task<Result<SessionFilePointer>> read_file_attributes(MountState& state, HandleI
 }
 
 void record_possible_size_reset(MountState& state, KernelNodeId id) {
-  if (KernelNode* node = state.nodes.find_node(id)) node->file_size.record_possible_reset();
+  KernelNode* node = state.nodes.find_node(id);
+  if (node == nullptr) return;
+  node->file_size.record_possible_reset();
+  state.file_synchronizer.get_index().mark_changed(node->inode);
+}
+
+// False for the requests on a file that change neither it nor its locks. An open reports itself.
+bool may_change_file(uint32_t opcode) {
+  switch (opcode) {
+    case FUSE_FLUSH:
+    case FUSE_GETATTR:
+    case FUSE_GETXATTR:
+    case FUSE_LISTXATTR:
+    case FUSE_LOOKUP:
+    case FUSE_LSEEK:
+    case FUSE_OPEN:
+    case FUSE_READ:
+    case FUSE_RELEASE:
+      return false;
+    default:
+      return true;
+  }
 }
 
 }  // namespace
@@ -44,7 +66,7 @@ Task<Status> OpenFileSynchronizer::refresh_other_files(KernelNodeId locked_node,
   const TimePoint deadline = get_loop().get_time() + timeout;
   const Future<Status> result;
   TaskScope scope;
-  scope.spawn_task(refresh_files(select_handles(locked_node), result));
+  scope.spawn_task(refresh_files(locked_node, result));
   while (!co_await result.wait_for(kInterruptionPollInterval)) {
     if (interruption != nullptr && interruption->is_requested())
       co_return make_error(ErrorCode::kInterrupted);
@@ -56,14 +78,13 @@ Task<Status> OpenFileSynchronizer::refresh_other_files(KernelNodeId locked_node,
 // Returns one handle of each node, from the current session if there is one.
 std::vector<HandleId> OpenFileSynchronizer::select_handles(KernelNodeId locked_node) const {
   absl::flat_hash_map<KernelNodeId, HandleId> handles;
-  for (const HandleId id : state_.files.list_ids()) {
-    const FileHandle& handle = state_.files.get_handle(id);
-    if (handle.node == locked_node || has_failed_by_expiry(handle) ||
-        is_snapshot_inode(handle.current->file->get_inode())) {
-      continue;
+  for (const InodeId inode : index_.get_unverified_files()) {
+    if (is_snapshot_inode(inode)) continue;
+    for (const auto& [id, node] : index_.get_handles(inode)) {
+      const FileHandle* handle = state_.files.find_handle(id);
+      if (handle == nullptr || node == locked_node || has_failed_by_expiry(*handle)) continue;
+      if (!handle->current->session->has_ended() || !handles.contains(node)) handles[node] = id;
     }
-    if (!handle.current->session->has_ended() || !handles.contains(handle.node))
-      handles[handle.node] = id;
   }
   std::vector<HandleId> ids;
   ids.reserve(handles.size());
@@ -71,7 +92,17 @@ std::vector<HandleId> OpenFileSynchronizer::select_handles(KernelNodeId locked_n
   return ids;
 }
 
-Task<> OpenFileSynchronizer::refresh_files(std::vector<HandleId> ids, Future<Status> result) {
+Task<> OpenFileSynchronizer::confirm_current_files() {
+  if (!index_.has_current_files()) co_return;
+  const std::shared_ptr<client::Session> session = state_.sessions.find_current_session();
+  const bool has_lease = session && co_await session->get_cache().get_lease().acquire_lease();
+  if (!has_lease || session->has_ended() || session->get_id() != attached_session_)
+    index_.recall_all_keys();
+}
+
+Task<> OpenFileSynchronizer::refresh_files(KernelNodeId locked_node, Future<Status> result) {
+  co_await confirm_current_files();
+  const std::vector<HandleId> ids = select_handles(locked_node);
   std::vector<Task<Status>> refreshes;
   refreshes.reserve(ids.size());
   for (const HandleId id : ids) refreshes.push_back(refresh_file(id));
@@ -97,9 +128,45 @@ Task<Status> OpenFileSynchronizer::refresh_file(HandleId id) {
     co_return Status();
   }
   client::OpenFile& file = *(*open)->file;
+  client::Session& session = *(*open)->session;
+  const uint64_t change_counter =
+      session.find_open_attributes(file.get_inode()).value_or(Attributes()).change_counter;
   CO_RETURN_IF_ERROR(co_await refresh_kernel_file_size(state_, node, file));
   co_await refresh_pages(state_, node, file);
+  mark_current_if_leased(node, session, change_counter);
   co_return Status();
+}
+
+void OpenFileSynchronizer::mark_current_if_leased(KernelNodeId id, client::Session& session,
+                                                  uint64_t change_counter) {
+  const KernelNode& node = state_.nodes.get_node(id);
+  const CachedInode* cached =
+      session.get_cache().get_values().find_inode(node.inode, LeaseScope::kContent);
+  if (cached == nullptr || cached->attributes.change_counter != change_counter ||
+      session.has_ended() || !node.file_size.is_confirmed(node.file_size.get_version()) ||
+      node.file_size.get_unapplied_reply() != nullptr || node.page_cache.is_truncating() ||
+      has_failed_writable_handle(state_, id))
+    return;
+  if (std::exchange(attached_session_, session.get_id()) != session.get_id()) {
+    index_.recall_all_keys();
+    session.get_cache().add_recall_handler(std::bind_front(&OpenFileIndex::apply_recalls, &index_));
+  }
+  index_.mark_current(node.inode,
+                      make_inode_lease_key(cached->attributes, LeaseScope::kContent).directory);
+}
+
+void OpenFileSynchronizer::record_request(const char* request) {
+  const fuse_in_header header = parse_request_header(request);
+  if (may_change_file(header.opcode)) mark_changed(KernelNodeId(header.nodeid));
+}
+
+void OpenFileSynchronizer::mark_changed(KernelNodeId id) {
+  if (const KernelNode* node = state_.nodes.find_node(id)) index_.mark_changed(node->inode);
+}
+
+void OpenFileSynchronizer::record_truncating_open(HandleId id, KernelNodeId node) {
+  truncating_opens_[id] = node;
+  mark_changed(node);
 }
 
 void OpenFileSynchronizer::record_handle_request(HandleId id) {
@@ -114,17 +181,39 @@ void OpenFileSynchronizer::invalidate_truncated_sizes() {
   });
 }
 
-Task<> OpenFileSynchronizer::collect_other_stores(InodeId locked_inode) {
-  if (state_.is_stopping) co_return;
-  bool has_other_file = false;
-  for (const auto& [key, handle] : state_.writable_handles) {
-    if (handle->current->file->get_inode() == locked_inode ||
-        !may_have_dirty_pages(state_, handle->node))
-      continue;
-    uncollected_nodes_.insert(handle->node);
-    has_other_file = true;
+Task<bool> OpenFileSynchronizer::confirm_clean_files() {
+  if (!dirty_inodes_.is_file_system_clean(state_.device)) co_return false;
+  // The write-backs that the kernel has queued make their files changed.
+  const KernelNodeId node = state_.writable_handles.begin()->first.first;
+  co_return (co_await state_.background_requests.wait_for_queued_requests(node)).has_value();
+}
+
+std::vector<KernelNodeId> OpenFileSynchronizer::list_writable_nodes(InodeId locked_inode,
+                                                                    bool lists_only_changed) const {
+  std::vector<KernelNodeId> nodes;
+  if (lists_only_changed) {
+    for (const InodeId inode : index_.get_changed_files()) {
+      if (inode == locked_inode) continue;
+      for (const auto& [id, node] : index_.get_handles(inode)) nodes.push_back(node);
+    }
+  } else {
+    for (const auto& [key, handle] : state_.writable_handles) {
+      if (handle->current->file->get_inode() != locked_inode) nodes.push_back(handle->node);
+    }
   }
-  if (!has_other_file) co_return;
+  std::erase_if(nodes, [this](KernelNodeId id) { return !may_have_dirty_pages(state_, id); });
+  return nodes;
+}
+
+Task<> OpenFileSynchronizer::collect_other_stores(InodeId locked_inode) {
+  const auto is_other_file = [locked_inode](const auto& entry) {
+    return entry.second->current->file->get_inode() != locked_inode;
+  };
+  if (state_.is_stopping || std::ranges::none_of(state_.writable_handles, is_other_file)) co_return;
+  const std::vector<KernelNodeId> other_nodes =
+      list_writable_nodes(locked_inode, /*lists_only_changed=*/co_await confirm_clean_files());
+  if (other_nodes.empty()) co_return;
+  uncollected_nodes_.insert(other_nodes.begin(), other_nodes.end());
   const Future<bool> completion = newest_collection_.emplace();
   const Semaphore::Permit permit = co_await collection_mutex_.acquire();
   std::vector<KernelNodeId> nodes(uncollected_nodes_.begin(), uncollected_nodes_.end());

@@ -7,6 +7,9 @@
 #include <vector>
 
 #include "client/file/open_file.h"
+#include "client/session/session.h"
+#include "fuse/locks/dirty_inode_probe.h"
+#include "fuse/locks/open_file_index.h"
 #include "fuse/nodes/node_table.h"
 #include "runtime/future.h"
 #include "runtime/semaphore.h"
@@ -34,9 +37,14 @@ class OpenFileSynchronizer {
   // locked file does not wait for it, so the close of a collected file must.
   Task<> wait_for_collections();
 
+  // It must have every handle until its release is complete.
+  [[nodiscard]] OpenFileIndex& get_index() { return index_; }
+  // Must be called when `request`, in the kernel's format, is dispatched.
+  void record_request(const char* request);
+
   // After the reply to an open with O_TRUNC, the kernel takes the inode lock and sets its size to 0
   // again, without a request. That can follow another process's write.
-  void record_truncating_open(HandleId id, KernelNodeId node) { truncating_opens_[id] = node; }
+  void record_truncating_open(HandleId id, KernelNodeId node);
   // Must be called for the requests of a handle, which show that its open has returned.
   void record_handle_request(HandleId id);
   // Must precede the size refreshes of a grant.
@@ -49,10 +57,23 @@ class OpenFileSynchronizer {
   static constexpr size_t kMaximumActiveRefreshCount = 16;
 
   [[nodiscard]] std::vector<HandleId> select_handles(KernelNodeId locked_node) const;
-  Task<> refresh_files(std::vector<HandleId> ids, Future<Status> result);
+  // Afterwards each current file of the index was so at some time during the call.
+  Task<> confirm_current_files();
+  Task<> refresh_files(KernelNodeId locked_node, Future<Status> result);
   Task<Status> refresh_file(HandleId id);
+  // Follows a refresh of `node` to the attributes with `change_counter`.
+  void mark_current_if_leased(KernelNodeId node, client::Session& session, uint64_t change_counter);
+  void mark_changed(KernelNodeId node);
+  // True if only changed files can have a store that the mount has not received.
+  Task<bool> confirm_clean_files();
+  [[nodiscard]] std::vector<KernelNodeId> list_writable_nodes(InodeId locked_inode,
+                                                              bool lists_only_changed) const;
 
   MountState& state_;
+  OpenFileIndex index_;
+  // Its recalls reach index_.
+  SessionId attached_session_;
+  DirtyInodeProbe dirty_inodes_;
   Semaphore refresh_permits_{kMaximumActiveRefreshCount};
   // The opens that may not have returned.
   std::map<HandleId, KernelNodeId> truncating_opens_;

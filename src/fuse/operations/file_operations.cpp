@@ -61,6 +61,7 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   const HandleId id = request.get_state().files.add_handle(std::move(handle));
   file_info.fh = id.value;
   MountState& state = request.get_state();
+  state.file_synchronizer.get_index().add_handle(request.get_inode(node), id, node);
   if ((file_info.flags & O_TRUNC) != 0) state.file_synchronizer.record_truncating_open(id, node);
   if (access_mode != O_RDONLY) state.writable_handles[{node, id}] = &state.files.get_handle(id);
   if (access_mode != O_WRONLY && !is_size_wrong) {
@@ -86,9 +87,14 @@ std::unique_ptr<FileHandle> unregister_handle(MountState& state, HandleId id) {
   return handle;
 }
 
+void finish_release(MountState& state, HandleId id, const FileHandle& handle) {
+  state.writable_handles.erase({handle.node, id});
+  state.file_synchronizer.get_index().remove_handle(handle.current->file->get_inode(), id);
+}
+
 // For a handle that the kernel has not received.
 void discard_handle(MountState& state, HandleId id) {
-  state.writable_handles.erase({unregister_handle(state, id)->node, id});
+  finish_release(state, id, *unregister_handle(state, id));
 }
 
 // After a truncation the kernel discards the pages, and an invalidation would write them back.
@@ -278,7 +284,7 @@ Task<> close_handle(MountState& state, HandleId id) {
     spdlog::error("closing inode {} failed: {}", file.get_inode(), describe_error(status.error()));
   }
   if (state.writable_handles.contains({node, id})) co_await finish_lost_writes(state, node);
-  state.writable_handles.erase({node, id});
+  finish_release(state, id, *handle);
   if (!handle->current->session->has_ended()) {
     page_cache.get_baselines().retain_pages(file.list_lock_boundaries());
   }

@@ -225,6 +225,7 @@ void record_failed_write_back(MountState& state, KernelNodeId node, ErrorCode co
   open.session->get_lost_writes().record_discarded_store(open.file->get_inode(), code);
   for (const auto& [key, handle] : get_writable_handles(state, node))
     handle->write_back_error = code;
+  state.file_synchronizer.get_index().mark_changed(open.file->get_inode());
   state.nodes.get_node(node).page_cache.forget_refresh();
 }
 

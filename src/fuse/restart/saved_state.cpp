@@ -41,7 +41,7 @@ void RequestGate::transfer_state(auto& archive) {
 }
 
 void OpenFileSynchronizer::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive, (truncating_opens_, uncollected_nodes_), state_,
+  REELFS_TRANSFER_MEMBERS(archive, (truncating_opens_, uncollected_nodes_), state_, index_, attached_session_, dirty_inodes_,
                           refresh_permits_, collection_mutex_, newest_collection_);
 }
 
@@ -106,7 +106,13 @@ Status load_mount_state(MountState& state, std::string_view saved_state) {
   Decoder decoder(saved_state);
   StateArchive archive(decoder);
   archive.transfer_value(state);
-  return archive.get_load_status();
+  RETURN_IF_ERROR(archive.get_load_status());
+  for (const HandleId id : state.files.list_ids()) {
+    const FileHandle& handle = state.files.get_handle(id);
+    state.file_synchronizer.get_index().add_handle(handle.current->file->get_inode(), id,
+                                                   handle.node);
+  }
+  return {};
 }
 
 }  // namespace reelfs::fuse

@@ -1,5 +1,4 @@
 // A lock on one file that protects other files of the mount.
-#include <gtest/gtest-spi.h>
 #include <linux/fuse.h>
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
@@ -9,6 +8,7 @@
 #include <thread>
 
 #include "cluster/support/mount_lock_file_fixture.h"
+#include "fuse/kernel/kernel_version.h"
 #include "runtime/real/wait_until.h"
 
 namespace reelfs::cluster_test {
@@ -43,8 +43,29 @@ TEST_F(MountLockFileTest, LockCallsKeepThePagesOfAFileWithOnlyLocalChanges) {
   EXPECT_EQ(is_resident, 1);
 }
 
-// The last check is expected to fail: the kernel does not tell the mount which files are dirty.
-TEST_F(MountLockFileTest, KnownIssueUnlockOpensNoUnchangedFile) {
+TEST_F(MountLockFileTest, GrantRefreshesAFileThatEarlierGrantsFoundUnchanged) {
+  const FileDescriptor file = open_file("a/data");
+  const SharedMapping mapping(file, 1);
+  const FileDescriptor lock_file = open_file("a/lock");
+  for (const std::string content : {"longer", "x"}) {
+    // The servers lease no directory that has just changed.
+    for (int round = 0; round < 20; ++round) {
+      ASSERT_EQ(change_flock(lock_file, LOCK_SH), 0);
+      ASSERT_NE(mapping.get_data(), content);
+      ASSERT_EQ(change_flock(lock_file, LOCK_UN), 0);
+      std::this_thread::sleep_for(100ms);
+    }
+    ASSERT_TRUE(run_script("flock b/lock printf " + content + " >b/data"));
+    ASSERT_EQ(change_flock(lock_file, LOCK_SH), 0);
+    EXPECT_EQ(mapping.get_data(), content);
+    EXPECT_EQ(read_descriptor_size(file, AT_STATX_DONT_SYNC), content.size());
+    ASSERT_EQ(change_flock(lock_file, LOCK_UN), 0);
+  }
+}
+
+TEST_F(MountLockFileTest, UnlockOpensNoUnchangedFile) {
+  if (!run_script("grep -w debugfs /proc/filesystems") || fuse::is_kernel_older_than("6.1"))
+    GTEST_SKIP() << "the mount needs the debugfs of Linux 6.1 or later";
   const FileDescriptor file = open_file("a/data");
   ASSERT_EQ(read_file_text(file), "old");
   const FileDescriptor lock_file = open_locked_file("a/lock");
@@ -53,7 +74,7 @@ TEST_F(MountLockFileTest, KnownIssueUnlockOpensNoUnchangedFile) {
   ASSERT_EQ(change_flock(lock_file, LOCK_UN), 0);
   int event_byte_count = 0;
   ASSERT_EQ(ioctl(events.get_value(), FIONREAD, &event_byte_count), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(event_byte_count, 0), "event_byte_count");
+  EXPECT_EQ(event_byte_count, 0);
 }
 
 TEST_F(MountLockFileTest, UnlockDowngradeAndCloseCommitMappedStores) {
