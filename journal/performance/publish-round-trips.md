@@ -77,3 +77,10 @@ That closed the connection, and the next attempt came after 50 to 60 s. It now f
 - The connection follows the node directory, not replies, so it can stay with a former leader, which forwards.
 - The changed schedule exposed exhausted metadata disks in `reelfs_simulate --seed 11` and in two cases of `SmallMetadataDiskTest`.
   `LeadersWithLargeDisksDoNotFillAFollower` once released the log's reserve even after 85001e78. Its cause was [found later](../reviews/publish-and-small-disks.md).
+
+## A log took the output connection
+
+In a trace of `farm` with a round trip of 20 ms, one of three workers had every request of every publish forwarded: twelve round trips instead of eight. The connection went to the directory of the first written file, and moved at most once a minute,
+only at a write. By that rule, a task that starts a log in another directory and publishes minutes later forwards most requests of each publish.
+A rename in the written directory now takes the connection at once, and keeps it against plain writes for ten minutes. A client opens at most two connections per minute instead of one.
+`OutputConnectionTest.LogInAnotherDirectoryDoesNotTakeTheConnectionOfPublishes` counts the direct requests.

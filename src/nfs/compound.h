@@ -136,7 +136,7 @@ class Compound {
 
   // Spares later requests with the handle of `child`, which is `name` in the current directory,
   // the search of its links.
-  void record_child_name(const Attributes& child, const std::string& name) const;
+  void record_child_name(const Attributes& child, std::string_view name) const;
 
   // These fail with NFS4ERR_NOFILEHANDLE, and the last two if the file has another type.
   Result<FileHandle> get_current_handle() const;

@@ -192,11 +192,11 @@ Task<Status> Compound::add_open_rights(const home::OpenState& open, Authorizatio
   co_return Status();
 }
 
-void Compound::record_child_name(const Attributes& child, const std::string& name) const {
+void Compound::record_child_name(const Attributes& child, std::string_view name) const {
   if (child.link_count <= kMaximumUnhintedLinkCount || exports_->has_only_root_export()) return;
   const FileHandle& directory = current_file->handle;
   services_.gateway.get_authorizer().get_link_hints().record_entry(
-      child, directory.find_export_root(), {directory.inode, name});
+      child, directory.find_export_root(), {directory.inode, std::string(name)});
 }
 
 InodeId Compound::get_export_root() const {

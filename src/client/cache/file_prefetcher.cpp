@@ -134,8 +134,7 @@ void FilePrefetcher::start_queued_fetches() {
     const CachedInode* cached = cache_.get_values().find_inode(file, LeaseScope::kContent);
     // This open has no OpenRequest::found_entry.
     if (cached == nullptr || cached->token || cached->attributes.size > kMaximumFileSize ||
-        cached->attributes.link_count > kMaximumUnhintedLinkCount ||
-        fetches_.contains(file)) {
+        cached->attributes.link_count > kMaximumUnhintedLinkCount || fetches_.contains(file)) {
       queue.pop_front();
       continue;
     }

@@ -44,7 +44,9 @@ class RequestRouter {
   // Corrects the routing if `response` shows that `request` did not belong to its prior_owner.
   void check_prediction(const CreateRequest& request, const CreateResponse& response);
   void record_write(InodeId file) { output_connection_.record_write(file); }
-  void record_rename(InodeId source_directory) { output_connection_.record_rename(source_directory); }
+  void record_rename(InodeId source_directory) {
+    output_connection_.record_rename(source_directory);
+  }
   // See OutputConnection::try_claim_lookup.
   bool try_claim_output_lookup(InodeId directory) {
     return output_connection_.try_claim_lookup(directory);

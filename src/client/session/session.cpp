@@ -214,8 +214,7 @@ Task<Result<std::string>> Session::read_symlink(InodeId inode) {
 }
 
 Task<Result<std::unique_ptr<OpenFile>>> Session::open_file(Credentials credentials, InodeId inode,
-                                                           OpenOptions options,
-                                                           OpenHints hints) {
+                                                           OpenOptions options, OpenHints hints) {
   CO_RETURN_IF_ERROR(check_not_ended());
   if (squashes_root_) squash_root(credentials);
   std::shared_ptr<OpenInode> held = hold_found_inode(inode, options.round_count_before_lookup);
@@ -289,7 +288,8 @@ Task<Result<std::unique_ptr<OpenFile>>> Session::create_file(Credentials credent
     }
     if (attributes.type == FileType::kDirectory) co_return make_error(ErrorCode::kIsDirectory);
     if (attributes.type != FileType::kRegular) co_return make_error(ErrorCode::kAlreadyExists);
-    auto file = co_await open_file(credentials, attributes.inode, options.open, {.found_entry = entry});
+    auto file =
+        co_await open_file(credentials, attributes.inode, options.open, {.found_entry = entry});
     if (!has_error(file, ErrorCode::kStaleInode)) co_return file;
   }
 }

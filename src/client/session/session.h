@@ -106,8 +106,7 @@ class Session {
   Task<Result<std::string>> read_symlink(InodeId inode);
 
   Task<Result<std::unique_ptr<OpenFile>>> open_file(Credentials credentials, InodeId inode,
-                                                    OpenOptions options = {},
-                                                    OpenHints hints = {});
+                                                    OpenOptions options = {}, OpenHints hints = {});
   // Has no effect unless the client is below an export, and the cluster accepts hints.
   void add_open_hints(OpenRequest& request, OpenHints hints) const;
   // Looks `entry` up and opens it. A concurrent replacement of the entry causes no error.

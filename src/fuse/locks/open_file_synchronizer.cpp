@@ -139,7 +139,7 @@ Task<Status> OpenFileSynchronizer::refresh_file(HandleId id) {
 
 void OpenFileSynchronizer::mark_current_if_leased(KernelNodeId id, client::Session& session,
                                                   uint64_t change_counter) {
-  const KernelNode& node = state_.nodes.get_node(id);
+  KernelNode& node = state_.nodes.get_node(id);
   const CachedInode* cached =
       session.get_cache().get_values().find_inode(node.inode, LeaseScope::kContent);
   if (cached == nullptr || cached->attributes.change_counter != change_counter ||

@@ -22,7 +22,8 @@ Task<Result<Attributes>> admit_repeated_open(Request& request, const KernelName&
     if (opened) lookups.exchange_admitted_file(thread_id, {{found->inode, opened->token}});
     // The kernel's open gets any other error itself.
     if (!has_error(opened, ErrorCode::kStaleInode)) break;
-    const Attributes refused = *std::exchange(found, co_await session.lookup_entry(credentials, entry));
+    const Attributes refused =
+        *std::exchange(found, co_await session.lookup_entry(credentials, entry));
     // A cached name can be in a directory that has left the export.
     if (found && found->inode == refused.inode && found->change_counter == refused.change_counter)
       break;

@@ -41,8 +41,9 @@ void RequestGate::transfer_state(auto& archive) {
 }
 
 void OpenFileSynchronizer::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive, (truncating_opens_, uncollected_nodes_), state_, index_, attached_session_, dirty_inodes_,
-                          refresh_permits_, collection_mutex_, newest_collection_);
+  REELFS_TRANSFER_MEMBERS(archive, (truncating_opens_, uncollected_nodes_), state_, index_,
+                          attached_session_, dirty_inodes_, refresh_permits_, collection_mutex_,
+                          newest_collection_);
 }
 
 void FileHandle::transfer_state(auto& archive) {

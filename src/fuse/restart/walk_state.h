@@ -29,15 +29,16 @@ void LookupHistory::CreateConflict::transfer_state(auto& archive) {
 }
 
 void LookupHistory::Retry::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive, (name, system_call, last_component, moved_directory, conflict, open_access_mask));
+  REELFS_TRANSFER_MEMBERS(
+      archive, (name, system_call, last_component, moved_directory, conflict, open_access_mask));
 }
 
 void LookupHistory::ThreadState::transfer_state(auto& archive) {
   REELFS_TRANSFER_MEMBERS(
       archive,
       (lookups, missing_name, retry, system_call, rename_call, has_directory_lookup,
-       last_request_time, continues_call, checked_directory, admitted_file, has_assumed_miss, has_stale_reply,
-       consecutive_name_count),
+       last_request_time, continues_call, checked_directory, admitted_file, has_assumed_miss,
+       has_stale_reply, consecutive_name_count),
       create_getattr_node);
 }
 

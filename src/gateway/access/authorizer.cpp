@@ -107,8 +107,8 @@ Task<Authorization> Authorizer::authorize_hinted_link(const FileQuery& query) {
   const std::optional<LinkHint> hint = link_hints_.find_hint(query.inode, query.goal.export_root);
   if (!hint || !co_await verify_hint(query.inode, *hint)) co_return Authorization();
   record_coverage("authorizer.link_hint_verified");
-  co_return (co_await authorize_directory(query.exports, hint->directory,
-                                          query.earliest_confirmation))
+  co_return (
+      co_await authorize_directory(query.exports, hint->directory, query.earliest_confirmation))
       .value_or(Authorization());
 }
 
@@ -120,7 +120,7 @@ Task<bool> Authorizer::verify_hint(InodeId inode, const LinkHint& hint) {
     co_return found && found->inode == inode;
   }
   const auto page = co_await read_links(inode, std::get<LinkId>(hint.position));
-  co_return page && std::ranges::count(page->directories, hint.directory) > 0;
+  co_return page&& std::ranges::count(page->directories, hint.directory) > 0;
 }
 
 Task<Result<Authorization>> Authorizer::authorize_links(FileQuery& query) {

@@ -24,7 +24,7 @@ class LinkHints {
   // Each `export_root` is that of a LinkSearchGoal.
   void store_hint(InodeId file, std::optional<InodeId> export_root, LinkHint hint) {
     if (hints_.size() >= kMaximumHintCount) hints_.clear();
-    hints_.insert_or_assign({file, export_root}, std::move(hint));
+    hints_.insert_or_assign({file, export_root.value_or(InodeId())}, std::move(hint));
   }
   // Has no effect if a search of all links of `file` is as fast.
   void record_entry(const Attributes& file, std::optional<InodeId> export_root,
@@ -34,17 +34,17 @@ class LinkHints {
   }
   [[nodiscard]] std::optional<LinkHint> find_hint(InodeId file,
                                                   std::optional<InodeId> export_root) const {
-    const auto hint = hints_.find({file, export_root});
+    const auto hint = hints_.find({file, export_root.value_or(InodeId())});
     return hint == hints_.end() ? std::nullopt : std::optional(hint->second);
   }
   void erase_hint(InodeId file, std::optional<InodeId> export_root) {
-    hints_.erase({file, export_root});
+    hints_.erase({file, export_root.value_or(InodeId())});
   }
 
  private:
   static constexpr size_t kMaximumHintCount = 1 << 15;
 
-  absl::flat_hash_map<std::pair<InodeId, std::optional<InodeId>>, LinkHint> hints_;
+  absl::flat_hash_map<std::pair<InodeId, InodeId>, LinkHint> hints_;
 };
 
 }  // namespace reelfs::gateway

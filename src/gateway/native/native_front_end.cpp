@@ -306,14 +306,12 @@ Task<Result<Response>> refuse_mutation(const ShardRouter& router, Gateway& gatew
 
 // The requests that read the content of a directory, or change one.
 template <typename Request>
-concept DirectoryRequest = requires(Request request) {
-  get_operation(request).entry;
-}
-|| requires(Request request) { get_operation(request).directory; }
-|| std::is_same_v<Request, SetAttributesRequest> ||
-    std::is_same_v<Request, GetExtendedAttributeRequest> ||
-    std::is_same_v<Request, ListExtendedAttributesRequest> ||
-    std::is_same_v<Request, SetExtendedAttributeRequest>;
+concept DirectoryRequest = requires(Request request) { get_operation(request).entry; } ||
+                           requires(Request request) { get_operation(request).directory; } ||
+                           std::is_same_v<Request, SetAttributesRequest> ||
+                           std::is_same_v<Request, GetExtendedAttributeRequest> ||
+                           std::is_same_v<Request, ListExtendedAttributesRequest> ||
+                           std::is_same_v<Request, SetExtendedAttributeRequest>;
 
 // The requests that can give access to the content of a file without an open token, except
 // OpenRequest, which open_exported_file checks.

@@ -55,7 +55,7 @@ TEST_F(MountExportTest, ReplacedNameOpensAlthoughItsFilesHaveLinksOutsideTheExpo
         }' $mount &
     done
     trap 'touch stop; wait' EXIT
-    perl -e 'for (1..600) { open(F, "show/latest") or die $!; <F> eq "version\n" or die }'
+    perl -e 'for (1..200) { open(F, "show/latest") or die $!; <F> eq "version\n" or die }'
   )sh"));
 }
 

@@ -115,7 +115,8 @@ TEST_F(NfsExportHandle, HandleOfALateLinkNeedsNoSearchOfTheOthers) {
   EXPECT_EQ(change_mode(handle), NfsStatus::kOk);
   EXPECT_EQ(simulator_.get_hooks().get_coverage_count("authorizer.link_page_searched"), 0);
   ASSERT_TRUE(is_ok(native_.run_task(session_.remove_entry({}, {final_, "frame"}))));
-  EXPECT_GT(change_mode(handle), NfsStatus::kOk);
+  EXPECT_EQ(change_mode(handle), NfsStatus::kOk);
+  EXPECT_GT(simulator_.get_hooks().get_coverage_count("authorizer.link_page_searched"), 0);
 }
 
 TEST_F(NfsExportHandle, OpenDoesNotTruncateAFileWhoseHandleIsReadOnly) {

@@ -48,7 +48,7 @@ TEST_F(LinkHintTest, OnlyTheFirstOpenWithoutANameSearchesTheLinks) {
 }
 
 TEST_F(LinkHintTest, WrongNameNeitherRefusesNorAdmitsAnOpen) {
-  const std::vector<EntryName> entries = {shared_entry_,      {kRootInode, "shot"},
+  const std::vector<EntryName> entries = {shared_entry_,        {kRootInode, "shot"},
                                           {private_, "secret"}, {secret_, "file"},
                                           {kRootInode, ""},     {InodeId(UINT64_MAX >> 1), "name"}};
   for (const EntryName& entry : entries) EXPECT_TRUE(is_ok(open_secret({.found_entry = entry})));
@@ -60,12 +60,11 @@ TEST_F(LinkHintTest, WrongNameNeitherRefusesNorAdmitsAnOpen) {
 TEST_F(LinkHintTest, EarlierTokenAdmitsOnlyItsOwnRightsAndFile) {
   const OpenToken token = open_secret({}).value().token;
   ASSERT_TRUE(is_ok(worker_->run_task(client::resolve_path(*worker_->session, {}, "/shot/frame"))));
-  const OpenToken frame_token =
-      worker_
-          ->run_task(
-              worker_->session->call(OpenRequest{worker_->session->get_id(), {}, frame_, kAccessRead}))
-          .value()
-          .token;
+  const OpenToken frame_token = worker_
+                                    ->run_task(worker_->session->call(OpenRequest{
+                                        worker_->session->get_id(), {}, frame_, kAccessRead}))
+                                    .value()
+                                    .token;
   const OpenToken foreign_token =
       run_client(session_->call(OpenRequest{session_->get_id(), {}, secret_, kAccessRead}))
           .value()
