@@ -8,6 +8,14 @@ constexpr uint64_t kStreamingRunDivisor = 8;
 
 }  // namespace
 
+void PackedRanges::remove_prefix(size_t range_count) {
+  const auto end = ranges.begin() + static_cast<ptrdiff_t>(range_count);
+  size_t byte_count = 0;
+  for (auto range = ranges.begin(); range != end; ++range) byte_count += range->length;
+  data = data.get_slice(byte_count);
+  ranges.erase(ranges.begin(), end);
+}
+
 void DirtyRanges::add_write(uint64_t offset, std::string_view data, uint64_t piece_size) {
   while (!data.empty()) {
     const auto next = runs_.upper_bound(offset);

@@ -13,6 +13,8 @@ namespace reelfs::client {
 struct PackedRanges {
   [[nodiscard]] uint64_t get_begin() const { return ranges.front().offset; }
   [[nodiscard]] uint64_t get_end() const { return ranges.back().get_end(); }
+  // Removes the first `range_count` ranges and their content.
+  void remove_prefix(size_t range_count);
 
   std::vector<FileRange> ranges;
   Bytes data;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 
 #include "runtime/event_loop.h"
 #include "runtime/test_hooks.h"
@@ -12,6 +13,8 @@ namespace {
 constexpr size_t kMaximumConcurrentRequests = 16;
 // One commit in flight, and the next.
 constexpr size_t kMaximumActiveSegmentCount = 2 * WriteRequest::kMaximumReceiptCount;
+// Bounds the repeated uploads of a segment that the shard accepts only in WriteRequests.
+constexpr size_t kDirectRangeGrowthFactor = 4;
 
 }  // namespace
 
@@ -120,7 +123,8 @@ bool WriteBuffer::exceeds_limits() const {
   const size_t piece_size = sender_.get_upload_size();
   return byte_count >= kMaximumBufferedBytes || unstored_bytes >= get_unstored_limit() ||
          (unstored_bytes > piece_size && window_.is_full(piece_size)) ||
-         queued_.size() >= kMaximumActiveSegmentCount;
+         queued_.size() >= kMaximumActiveSegmentCount ||
+         sealed_range_count_ >= kMaximumSealedRangeCount;
 }
 
 bool WriteBuffer::must_precede(const Segment& earlier, const Segment& later) const {
@@ -156,17 +160,17 @@ void WriteBuffer::seal_windows_below(uint64_t end, uint64_t inline_end) {
 
 void WriteBuffer::seal_window(uint64_t begin, uint64_t end, uint64_t inline_end) {
   PackedRanges content = dirty_.take_ranges(begin, end);
-  auto range = content.ranges.begin();
-  for (; range != content.ranges.end() && range->get_end() <= inline_end; ++range) {
-    queue_segment({{*range}, content.data.get_slice(0, range->length)}, SegmentState::kAwaitsWrite);
-    content.data = content.data.get_slice(range->length);
+  while (!content.ranges.empty() && content.ranges.front().get_end() <= inline_end) {
+    const FileRange range = content.ranges.front();
+    queue_segment({{range}, content.data.get_slice(0, range.length)}, SegmentState::kAwaitsWrite);
+    content.remove_prefix(1);
   }
-  content.ranges.erase(content.ranges.begin(), range);
   if (!content.ranges.empty()) queue_segment(std::move(content), SegmentState::kAwaitsUpload);
 }
 
 void WriteBuffer::queue_segment(PackedRanges content, SegmentState state) {
   sealed_bytes_ += content.data.size();
+  sealed_range_count_ += content.ranges.size();
   queued_.push_back({++last_sequence_, dirty_authority_, std::move(content), state,
                      window_.begin_sample(get_loop().get_time())});
 }
@@ -243,8 +247,10 @@ std::vector<WriteBuffer::SegmentIterator> WriteBuffer::select_commit() {
 
 Task<> WriteBuffer::write_segment(SegmentIterator segment) {
   segment->state = SegmentState::kWriting;
-  Bytes remaining = segment->content.data;
-  for (FileRange range : segment->content.ranges) {
+  PackedRanges& content = segment->content;
+  const size_t range_count = std::min(segment->direct_range_count, content.ranges.size());
+  Bytes remaining = content.data;
+  for (FileRange range : std::span(content.ranges).first(range_count)) {
     while (range.length > 0 && !segment->is_discarded) {
       const uint32_t length = std::min(range.length, kMaximumTransferSize);
       Result<uint64_t> result =
@@ -264,8 +270,22 @@ Task<> WriteBuffer::write_segment(SegmentIterator segment) {
       range = {range.offset + length, range.length - length};
     }
   }
-  remove_segment(segment);
+  if (segment->is_discarded || range_count == content.ranges.size()) {
+    remove_segment(segment);
+  } else {
+    sealed_bytes_ -= content.data.size() - remaining.size();
+    sealed_range_count_ -= range_count;
+    content.remove_prefix(range_count);
+    segment->direct_range_count *= kDirectRangeGrowthFactor;
+    repeat_upload(*segment);
+  }
   handle_progress();
+}
+
+void WriteBuffer::repeat_upload(Segment& segment) {
+  record_coverage("client.upload_repeated");
+  segment.state = SegmentState::kAwaitsUpload;
+  segment.sample = window_.begin_sample(get_loop().get_time());
 }
 
 Task<> WriteBuffer::upload_segment(SegmentIterator segment) {
@@ -297,13 +317,19 @@ Task<> WriteBuffer::commit_segments(std::vector<SegmentIterator> segments) {
   for (const SegmentIterator& segment : segments) {
     request.upload_receipts.push_back(std::move(segment->receipt));
   }
-  const bool is_committed = (co_await sender_.send_write(std::move(request))).has_value();
+  const Result<uint64_t> result = co_await sender_.send_write(std::move(request));
+  const bool is_committed = result.has_value();
   record_coverage(is_committed ? "client.uploads_committed" : "client.upload_commit_refused");
   for (const SegmentIterator& segment : segments) {
     uploaded_bytes_ -= segment->content.data.size();
     --uploaded_count_;
     segment->state = SegmentState::kAwaitsWrite;
-    if (is_committed || is_bug_planted("client.drop_refused_uploads")) remove_segment(segment);
+    if (is_committed || is_bug_planted("client.drop_refused_uploads")) {
+      remove_segment(segment);
+    } else if (has_error(result, ErrorCode::kOutOfRange) &&
+               !std::exchange(segment->has_expired, true)) {
+      repeat_upload(*segment);
+    }
   }
   is_committing_ = false;
   handle_progress();
@@ -335,6 +361,7 @@ void WriteBuffer::remove_discarded_segments() {
 
 void WriteBuffer::remove_segment(SegmentIterator segment) {
   sealed_bytes_ -= segment->content.data.size();
+  sealed_range_count_ -= segment->content.ranges.size();
   active_.erase(segment);
 }
 

@@ -36,9 +36,10 @@ class WriteSender {
 // The uncommitted writes to one inode. Writes are coalesced, and then sealed into segments. A lone
 // small segment is one WriteRequest. Others are uploaded concurrently and committed many at once.
 // A segment takes effect after the earlier ones that it overlaps, and after those that extend the
-// file below it, so that a sequential writer shows no hole. Its data is kept until then, so that
-// WriteRequests can replace an upload or a commit that fails. If one of those fails, all unsent
-// writes are discarded with it. See journal/performance/large-frames.md.
+// file below it, so that a sequential writer shows no hole. Its data is kept until then, so that an
+// expired upload can be repeated. After another failure, WriteRequests replace the upload of a
+// growing number of its ranges. If one of those fails, all unsent writes are discarded with it. See
+// journal/performance/large-frames.md.
 class WriteBuffer {
  public:
   // A writer waits while this much data, or kUnstoredPieceCount pieces, is not durable on nodes.
@@ -46,6 +47,8 @@ class WriteBuffer {
   static constexpr size_t kUnstoredPieceCount = 8;
   static constexpr size_t kMaximumCommitBytes = size_t{128} << 20;
   static constexpr size_t kMaximumBufferedBytes = size_t{192} << 20;
+  // A few commits, so that an upload does not expire behind the earlier ones.
+  static constexpr size_t kMaximumSealedRangeCount = 4 * UploadRequest::kMaximumRangeCount;
   // The longest time for which a write waits to be coalesced or committed with later ones.
   static constexpr Duration kWriteBackDelay = 500ms;
 
@@ -101,6 +104,9 @@ class WriteBuffer {
     std::string receipt;
     // The ranges below this offset are committed.
     uint64_t committed_end = 0;
+    // How many ranges WriteRequests carry before the others are uploaded again.
+    size_t direct_range_count = 1;
+    bool has_expired = false;
     // It is removed as soon as no request uses it.
     bool is_discarded = false;
   };
@@ -123,6 +129,7 @@ class WriteBuffer {
   // Returns nothing unless a commit is due.
   std::vector<SegmentIterator> select_commit();
   Task<> write_segment(SegmentIterator segment);
+  void repeat_upload(Segment& segment);
   Task<> upload_segment(SegmentIterator segment);
   Task<> commit_segments(std::vector<SegmentIterator> segments);
   void discard_writes(ErrorCode code);
@@ -150,6 +157,7 @@ class WriteBuffer {
   // The segments up to this one are committed as soon as all of them are uploaded.
   uint64_t due_sequence_ = 0;
   size_t sealed_bytes_ = 0;
+  size_t sealed_range_count_ = 0;
   size_t uploaded_bytes_ = 0;
   size_t uploaded_count_ = 0;
   bool is_commit_overdue_ = false;

@@ -52,6 +52,10 @@ struct FakeState {
   std::map<std::string, int> upload_counts;
   // A receipt is an index into this.
   std::vector<UploadRequest> uploads;
+  // The commit of an earlier upload is refused.
+  size_t first_valid_receipt = 0;
+  // This many of the next uploads fail.
+  size_t failing_upload_count = 0;
   size_t pending_upload_count = 0;
   size_t maximum_pending_upload_count = 0;
 
@@ -172,7 +176,11 @@ class FakeNode {
         Bytes::copy_from(content.substr(std::min(request.offset, content.size()), request.length)),
         content.size(), state_.change_counter};
   }
-  Task<UploadResponse> answer_request(UploadRequest request) {
+  Task<Result<UploadResponse>> answer_request(UploadRequest request) {
+    if (state_.failing_upload_count > 0) {
+      --state_.failing_upload_count;
+      co_return make_error(ErrorCode::kNoSpace);
+    }
     state_.maximum_pending_upload_count =
         std::max(state_.maximum_pending_upload_count, ++state_.pending_upload_count);
     ++state_.upload_counts[address_];
@@ -212,6 +220,10 @@ class FakeNode {
         Duration(get_loop().generate_random() % (state_.mutation_delay.count() + 1)));
     state_.pending_write_ranges.erase(range);
     if (state_.write_error) co_return make_error(*state_.write_error);
+    for (const std::string& receipt : request.upload_receipts) {
+      if (std::stoul(receipt) < state_.first_valid_receipt)
+        co_return make_error(ErrorCode::kOutOfRange);
+    }
     for (const auto& [offset, data] : parts) {
       state_.content.resize(std::max(state_.content.size(), offset + data.size()));
       state_.content.replace(offset, data.size(), data.get_view());

@@ -105,6 +105,57 @@ CO_TEST_F(OpenFileTest, StreamIsPipelinedInBoundedMemory) {
   EXPECT_GT(state.maximum_pending_upload_count, 4);
 }
 
+// Writes `record_count` bytes that are not adjacent, and returns the resulting content.
+Task<std::string> write_scattered_records(OpenFile& file, size_t record_count) {
+  std::string content(kMebibyte, '\0');
+  for (size_t index = 0; index < record_count; ++index) {
+    content += {'\0', static_cast<char>('a' + index % 26)};
+    EXPECT_TRUE(is_ok(co_await file.write_at(
+        content.size() - 1, Bytes::copy_from(content.substr(content.size() - 1)))));
+  }
+  co_return content;
+}
+
+CO_TEST_F(OpenFileTest, ExpiredUploadIsRepeatedAndCommittedInOneRequest) {
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  state.first_valid_receipt = 1;
+  const std::string expected = co_await write_scattered_records(*file, 1000);
+  CO_ASSERT_OK(co_await file->close_file());
+  EXPECT_TRUE(state.content == expected);
+  EXPECT_EQ(state.writes.size(), 1);
+}
+
+CO_TEST_F(OpenFileTest, FailedUploadsAreReplacedByFewWrites) {
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  state.failing_upload_count = 2;
+  const std::string expected = co_await write_scattered_records(*file, 1000);
+  CO_ASSERT_OK(co_await file->close_file());
+  EXPECT_TRUE(state.content == expected);
+  EXPECT_LT(state.writes.size(), 10);
+  EXPECT_EQ(client_.get_write_budget().get_used_bytes(), 0);
+}
+
+CO_TEST_F(OpenFileTest, RecordsAreWrittenIfEveryUploadExpires) {
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  state.first_valid_receipt = SIZE_MAX;
+  const std::string expected = co_await write_scattered_records(*file, 1000);
+  CO_ASSERT_OK(co_await file->close_file());
+  EXPECT_TRUE(state.content == expected);
+  EXPECT_LT(state.uploads.size(), 10);
+  EXPECT_EQ(client_.get_write_budget().get_used_bytes(), 0);
+}
+
+CO_TEST_F(OpenFileTest, ScatteredWriterIsAtMostAFewCommitsAhead) {
+  state.mutation_delay = 200ms;
+  CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await open_file());
+  const std::string expected =
+      co_await write_scattered_records(*file, 20 * UploadRequest::kMaximumRangeCount);
+  const size_t commit_count = state.writes.size();
+  CO_ASSERT_OK(co_await file->close_file());
+  EXPECT_TRUE(state.content == expected);
+  EXPECT_LE(state.writes.size() - commit_count, 5);
+}
+
 CO_TEST_F(OpenFileTest, LargeUploadsAvoidASlowGatewayUntilItRecovers) {
   const UploadRequest upload{.data = Bytes(std::string(2 * kMebibyte, 'x'))};
   const std::string address = state.slow_upload_address = session_->get_current_address();
