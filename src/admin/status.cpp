@@ -307,8 +307,8 @@ Task<ClusterStatus> collect_status(ClusterConnection& connection) {
   for (const std::string& name : list_overdue_snapshots(status.map->snapshot_catalog, now)) {
     status.problems.push_back(
         {Health::kHealthy, fmt::format("the scheduled snapshot {:?} has not been created", name),
-         fmt::format("if this lasts, check that every shard has a leader and that fewer than {} "
-                     "snapshots exist",
+         fmt::format("if this lasts, `reelfs snapshot create` shows why: every shard needs a "
+                     "leader that answers promptly, and fewer than {} snapshots may exist",
                      kMaximumSnapshotCount)});
   }
   co_return status;

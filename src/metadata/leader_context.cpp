@@ -20,13 +20,12 @@ void LeaderContext::set_snapshot_state(snapshot::SnapshotState state) {
   leadership_->set_interceptor(snapshot_state_.snapshots.empty() ? nullptr : &history_);
 }
 
-void LeaderContext::set_changes_suspended(bool are_suspended) {
-  are_changes_suspended_ = are_suspended;
-  if (!are_suspended) resumption_waiters_.notify_all();
+void LeaderContext::set_suspension(Suspension suspension) {
+  if (std::exchange(suspension_, suspension) > suspension) resumption_waiters_.notify_all();
 }
 
-Task<> LeaderContext::wait_for_resumption() {
-  while (are_changes_suspended_) co_await resumption_waiters_.wait();
+Task<> LeaderContext::wait_for_resumption(Suspension suspension) {
+  while (suspension_ >= suspension) co_await resumption_waiters_.wait();
 }
 
 }  // namespace reelfs::metadata

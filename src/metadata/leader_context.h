@@ -22,6 +22,15 @@ namespace reelfs::metadata {
 // How long an operation that holds no lock waits for locks before its sender has to resend it.
 inline constexpr Duration kLockTimeout = 2s;
 
+// What a snapshot's barrier holds back. Each value includes the previous one.
+enum class Suspension : uint8_t {
+  kNone,
+  // No step may log an intent.
+  kIntents,
+  // No step may make a change that a client could observe, except the resolution of an intent.
+  kChanges
+};
+
 // What all components of a shard leader share during one term. It leads to none of them: each gets
 // those that it uses through its constructor.
 class LeaderContext {
@@ -87,11 +96,11 @@ class LeaderContext {
   void set_snapshot_state(snapshot::SnapshotState state);
   [[nodiscard]] const snapshot::History& get_history() const { return history_; }
 
-  // While this is true, no step may log an intent or make a change that a client could observe,
-  // except the resolution of an intent.
-  [[nodiscard]] bool are_changes_suspended() const { return are_changes_suspended_; }
-  void set_changes_suspended(bool are_suspended);
-  Task<> wait_for_resumption();
+  [[nodiscard]] bool are_intents_suspended() const { return suspension_ >= Suspension::kIntents; }
+  [[nodiscard]] bool are_changes_suspended() const { return suspension_ == Suspension::kChanges; }
+  void set_suspension(Suspension suspension);
+  // Waits until less than `suspension` is in effect.
+  Task<> wait_for_resumption(Suspension suspension = Suspension::kChanges);
 
  private:
   ShardRouter& router_;
@@ -108,7 +117,7 @@ class LeaderContext {
   snapshot::History history_{snapshot_state_};
   SpaceAdmission space_{router_, *leadership_, snapshot_state_};
   TrashSize trash_size_;
-  bool are_changes_suspended_ = false;
+  Suspension suspension_ = Suspension::kNone;
   WaitList resumption_waiters_;
 };
 

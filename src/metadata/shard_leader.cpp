@@ -58,7 +58,7 @@ Task<Status> ShardLeader::recover_state() {
 
 void ShardLeader::stop_tasks() {
   tasks_.cancel_tasks();
-  set_changes_suspended(false);
+  set_suspension(Suspension::kNone);
   participant_->release_intents();
   leases_.wake_waiters();
   partitions_->wake_waiters();

@@ -17,6 +17,10 @@ namespace {
 
 // No further attempt starts after this time.
 constexpr Duration kSnapshotCreationTimeout = 20s;
+// New cross-shard changes wait while the shards end their intents. That takes several commits, so
+// the timeout doubles with each attempt.
+constexpr Duration kFirstDrainTimeout = 400ms;
+constexpr Duration kMaximumDrainTimeout = 1600ms;
 constexpr Duration kSchedulePollInterval = 5s;
 constexpr Duration kMinimumScheduleInterval = 1min;
 constexpr size_t kMaximumScheduleNameLength = 200;
@@ -145,9 +149,11 @@ Task<Status> SnapshotCoordinator::repeat_attempts(CreateSnapshotRequest request,
   CO_RETURN_IF_ERROR(check_snapshot_count(get_map_().snapshot_catalog, schedule_name));
   // The changes that one attempt has delayed finish before the next.
   Backoff backoff(500ms, 2s);
+  Backoff drain_timeouts(kFirstDrainTimeout, kMaximumDrainTimeout);
   while (true) {
     Status status = co_await attempt_snapshot(
-        request.command, {.name = request.name, .schedule_name = schedule_name});
+        request.command, {.name = request.name, .schedule_name = schedule_name},
+        drain_timeouts.take_delay());
     if (status) co_return status;
     record_coverage("snapshot.attempt_failed");
     CO_RETURN_IF_ERROR(co_await run_command(CommandId(), abandon_attempt));
@@ -169,7 +175,29 @@ Task<Status> SnapshotCoordinator::call_shards(Request request, Duration timeout)
   co_return Status();
 }
 
-Task<Status> SnapshotCoordinator::attempt_snapshot(CommandId command, SnapshotInfo snapshot) {
+Task<Status> SnapshotCoordinator::enter_barrier(const SnapshotInfo& snapshot,
+                                                Duration drain_timeout) {
+  namespace barrier = metadata::snapshot;
+  const auto describe_timeout = [](std::string_view step, Duration timeout, Status status) {
+    if (!has_error(status, ErrorCode::kUnavailable)) return status;
+    return Status(make_error(ErrorCode::kUnavailable, "a shard did not {} within {} ms: {}", step,
+                             timeout / 1ms, status.error().message));
+  };
+  if (get_map_().feature_version >= kFeatureVersion5) {
+    CO_RETURN_IF_ERROR(describe_timeout(
+        "end its cross-shard transactions", drain_timeout,
+        co_await call_shards(
+            barrier::EnterBarrierRequest{snapshot.epoch, snapshot.tag, drain_timeout},
+            drain_timeout)));
+  }
+  co_return describe_timeout(
+      "enter the barrier", barrier::kMaximumSuspension,
+      co_await call_shards(barrier::EnterBarrierRequest{snapshot.epoch, snapshot.tag},
+                           barrier::kMaximumSuspension));
+}
+
+Task<Status> SnapshotCoordinator::attempt_snapshot(CommandId command, SnapshotInfo snapshot,
+                                                   Duration drain_timeout) {
   namespace barrier = metadata::snapshot;
   // Finds the leaders and connects to them, and spares the clients a barrier that cannot succeed.
   CO_RETURN_IF_ERROR(co_await call_shards(metadata::ProbeShardRequest(), kDefaultShardTimeout));
@@ -185,8 +213,7 @@ Task<Status> SnapshotCoordinator::attempt_snapshot(CommandId command, SnapshotIn
     return Status();
   }));
   const size_t shard_count = get_map_().shards.size();
-  const Status entry_status = co_await call_shards(
-      barrier::EnterBarrierRequest{snapshot.epoch, snapshot.tag}, barrier::kMaximumSuspension);
+  const Status entry_status = co_await enter_barrier(snapshot, drain_timeout);
   snapshot.creation_time = get_time();
   const Status exit_status =
       co_await call_shards(barrier::LeaveBarrierRequest{snapshot.epoch},

@@ -37,7 +37,8 @@ class SnapshotCoordinator {
   }
   Task<Status> repeat_attempts(CreateSnapshotRequest request, std::string schedule_name,
                                TimePoint deadline);
-  Task<Status> attempt_snapshot(CommandId command, SnapshotInfo snapshot);
+  Task<Status> attempt_snapshot(CommandId command, SnapshotInfo snapshot, Duration drain_timeout);
+  Task<Status> enter_barrier(const SnapshotInfo& snapshot, Duration drain_timeout);
   // Returns the first failure.
   template <typename Request>
   Task<Status> call_shards(Request request, Duration timeout);

@@ -41,20 +41,23 @@ Task<Result<rpc::Empty>> SnapshotManager::enter_barrier(EnterBarrierRequest requ
   };
   if (request.epoch <= std::max(requested_epoch_, leader_.get_snapshot_state().last_epoch))
     co_return make_failure("received the request late or twice");
+  constexpr std::string_view kIntentTimeoutCause = "has a transaction that did not end in time";
+  if (request.drain_timeout) {
+    start_suspension(Suspension::kIntents, *request.drain_timeout + kMaximumSuspension);
+    if (!co_await wait_for_intents()) co_return make_failure(kIntentTimeoutCause);
+    co_return rpc::Empty();
+  }
   requested_epoch_ = request.epoch;
-  leader_.set_changes_suspended(true);
-  leader_.spawn_task(limit_suspension(request.epoch));
+  start_suspension(Suspension::kChanges, kMaximumSuspension);
   const auto is_suspended = [&] {
     return requested_epoch_ == request.epoch && leader_.are_changes_suspended();
   };
-  while (is_suspended() && participant_.has_intents() &&
-         !is_bug_planted("snapshot.ignore_intents")) {
-    record_coverage("snapshot.intent_awaited");
-    co_await sleep_for(kIntentPollInterval);
-  }
-  co_return co_await leader_.get_leadership().execute_step(
-      [&](storage::View& view) -> Result<rpc::Empty> {
-        if (!is_suspended()) return make_failure("has a transaction that did not end in time");
+  if (!co_await wait_for_intents()) co_return make_failure(kIntentTimeoutCause);
+  // The entry's position in the log defines the snapshot, so changes need not await its commit.
+  storage::StepReceipt receipt;
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().evaluate_step(
+      [&](storage::View& view) -> Status {
+        if (!is_suspended()) return make_failure("left the barrier early");
         // The snapshot would keep the extents that are about to be rebound.
         const auto recovery = view.get_row<file::ChunkRecoveryRow>(Key(Table::kChunkRecovery));
         if (recovery && recovery->next_block)
@@ -70,8 +73,11 @@ Task<Result<rpc::Empty>> SnapshotManager::enter_barrier(EnterBarrierRequest requ
             {request.epoch, request.tag, allocator_.skip_reserved_numbers(view)});
         state.last_epoch = request.epoch;
         store_state(view, std::move(state));
-        return rpc::Empty();
-      });
+        return {};
+      },
+      &receipt));
+  snapshot_index_ = std::max(snapshot_index_, receipt.index);
+  co_return rpc::Empty();
 }
 
 Task<Result<rpc::Empty>> SnapshotManager::leave_barrier(LeaveBarrierRequest request) {
@@ -79,14 +85,14 @@ Task<Result<rpc::Empty>> SnapshotManager::leave_barrier(LeaveBarrierRequest requ
     if (leader_.are_changes_suspended() && leader_.get_snapshot_state().last_epoch == request.epoch)
       completed_epoch_ = request.epoch;
     requested_epoch_ = request.epoch;
-    leader_.set_changes_suspended(false);
+    leader_.set_suspension(Suspension::kNone);
   }
   if (completed_epoch_ != request.epoch) {
     co_return make_error(ErrorCode::kConflict, "shard {} left the barrier early",
                          leader_.get_shard_id());
   }
   // A successor would not have suspended its changes.
-  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step({}));
+  CO_RETURN_IF_ERROR(co_await leader_.get_leadership().confirm_step({.index = snapshot_index_}));
   co_return rpc::Empty();
 }
 
@@ -100,9 +106,27 @@ Task<Result<SnapshotEpoch>> SnapshotManager::find_epoch(SnapshotTag tag) {
   });
 }
 
-Task<> SnapshotManager::limit_suspension(SnapshotEpoch epoch) {
-  co_await sleep_for(kMaximumSuspension);
-  if (requested_epoch_ == epoch) leader_.set_changes_suspended(false);
+void SnapshotManager::start_suspension(Suspension suspension, Duration timeout) {
+  leader_.spawn_task(limit_suspension(++suspension_number_, timeout));
+  leader_.set_suspension(suspension);
+}
+
+Task<> SnapshotManager::limit_suspension(uint64_t suspension_number, Duration timeout) {
+  co_await sleep_for(timeout);
+  if (suspension_number == suspension_number_) leader_.set_suspension(Suspension::kNone);
+}
+
+Task<bool> SnapshotManager::wait_for_intents() {
+  const uint64_t suspension_number = suspension_number_;
+  const auto is_suspended = [&] {
+    return suspension_number == suspension_number_ && leader_.are_intents_suspended();
+  };
+  while (is_suspended() && participant_.has_intents() &&
+         !is_bug_planted("snapshot.ignore_intents")) {
+    record_coverage("snapshot.intent_awaited");
+    co_await sleep_for(kIntentPollInterval);
+  }
+  co_return is_suspended();
 }
 
 void SnapshotManager::store_state(storage::View& view, SnapshotState state) {

@@ -26,7 +26,11 @@ class SnapshotManager {
   Task<Result<SnapshotEpoch>> find_epoch(SnapshotTag tag);
 
  private:
-  Task<> limit_suspension(SnapshotEpoch epoch);
+  // Replaces the suspension, and the timeout of the previous one.
+  void start_suspension(Suspension suspension, Duration timeout);
+  Task<> limit_suspension(uint64_t suspension_number, Duration timeout);
+  // Also returns when the present suspension ends or is replaced. True if it still lasts.
+  Task<bool> wait_for_intents();
   void store_state(storage::View& view, SnapshotState state);
   Task<Status> run_removals();
   Task<Status> purge_history();
@@ -35,8 +39,11 @@ class SnapshotManager {
   const Participant& participant_;
   InodeAllocator& allocator_;
   file::ContentMaintenance& maintenance_;
-  // The newest epoch that a request of this term has named.
+  uint64_t suspension_number_ = 0;
+  // The newest epoch that a request of this term has named, except those with a drain_timeout.
   SnapshotEpoch requested_epoch_;
+  // The newest entry of a snapshot that this term has proposed.
+  LogIndex snapshot_index_;
   // The newest epoch whose barrier lasted from its log entry until its LeaveBarrierRequest.
   SnapshotEpoch completed_epoch_;
 };

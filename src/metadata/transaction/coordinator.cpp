@@ -88,14 +88,19 @@ Task<Result<storage::StepReceipt>> Coordinator::propose_plan(Attempt& attempt, c
                                                              LockHolder& locks,
                                                              CommitFunction on_commit) {
   absl::Cleanup release_locks = [&] { locks.release_locks(); };
+  const bool is_distributed =
+      attempt.early_intent_ || std::ranges::any_of(plan.remote_steps_, needs_intent);
   CommitRecord record;
   if (attempt.early_intent_) {
     record.intents.push_back(attempt.early_intent_->id);
   } else if (!plan.remote_steps_.empty()) {
+    // The participants would refuse. Held locks could block an attempt that the barrier awaits.
+    if (is_distributed && leader_.are_intents_suspended() &&
+        !locks.holds_claims(list_claims(plan.local_steps_))) {
+      co_await leader_.wait_for_resumption(Suspension::kIntents);
+    }
     CO_RETURN_IF_ERROR(co_await wait_for_participants(plan));
   }
-  const bool is_distributed =
-      attempt.early_intent_ || std::ranges::any_of(plan.remote_steps_, needs_intent);
   Status status;
   RecallWait recalls(leases_);
   // The attempt dies with this term, so the coordinator's own locks need not be logged.

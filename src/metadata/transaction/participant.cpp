@@ -46,7 +46,7 @@ Task<Result<IntentId>> Participant::prepare_intent(PrepareRequest request) {
   const IntentId id{leader_.issue_id()};
   RecallWait recalls(leases_);
   const auto step = [&](storage::View& view) -> Result<IntentId> {
-    if (leader_.are_changes_suspended()) return make_error(ErrorCode::kConflict);
+    if (leader_.are_intents_suspended()) return make_error(ErrorCode::kConflict);
     RETURN_IF_ERROR(validate_checks(view, intent.steps));
     LeaseKeyList lease_keys = list_changed_leases(view, intent.steps);
     RETURN_IF_ERROR(recalls.admit_change(lease_keys));

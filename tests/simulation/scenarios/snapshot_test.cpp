@@ -10,6 +10,7 @@
 #include "client/path.h"
 #include "metadata/snapshot/messages.h"
 #include "simulation/scenarios/file_system_test.h"
+#include "simulation/scenarios/run_workload.h"
 
 namespace reelfs::simulation {
 namespace {
@@ -28,6 +29,10 @@ class SnapshotTest : public FileSystemTest {
   }
   Status delete_snapshot(const std::string& name) {
     return simulator_.run_task(admin::delete_snapshot(cluster_.get_admin_connection(), name));
+  }
+  void set_disk_latency(Duration latency) {
+    for (NodeId node; node.value < cluster_.get_node_count(); node = node.get_next())
+      cluster_.get_host(node).get_data_disk().set_latency(latency);
   }
   Result<Attributes> resolve_path(const std::string& path) {
     return client_.run_task(client::resolve_path(session_, {}, path));
@@ -267,6 +272,41 @@ TEST_F(SnapshotTest, IsInconsistentIfIntentsAreIgnored) {
   simulator_.get_hooks().set_path_probability("metadata.delay_resolution", 1);
   simulator_.get_hooks().plant_bug("snapshot.ignore_intents");
   EXPECT_GT(count_inconsistent_snapshots(), 0);
+}
+
+TEST_F(SnapshotTest, IsCreatedPromptlyBesideMovesOnSlowDisks) {
+  run_workload(cluster_, {.workload = "move", .session_count = 64, .duration = 30s, .rate = 100},
+               /*sessions_per_client=*/64, [&] {
+                 set_disk_latency(70ms);
+                 for (int index = 0; index < 3; ++index) {
+                   simulator_.run_for(3s);
+                   const Duration start_time = simulator_.get_time();
+                   EXPECT_TRUE(is_ok(create_snapshot(std::to_string(index))));
+                   EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 5000);
+                 }
+                 set_disk_latency(300us);
+               });
+}
+
+TEST_F(SnapshotTest, IsConsistentIfCommitsOutlastTheSuspension) {
+  set_disk_latency(metadata::snapshot::kMaximumSuspension);
+  EXPECT_EQ(count_inconsistent_snapshots(), 0);
+}
+
+TEST_F(SnapshotTest, ShardEndsAnAbandonedSuspensionOfIntentsAndServesOtherChangesMeanwhile) {
+  namespace barrier = metadata::snapshot;
+  InodeId directory = kRootInode;
+  for (int index = 0; get_home_shard(directory) == kRootShard; ++index)
+    directory = client_.create_directory(kRootInode, std::to_string(index));
+  const Duration start_time = simulator_.get_time();
+  ASSERT_TRUE(is_ok(simulator_.run_task(cluster_.get_admin_connection().get_router().call_leader(
+      kRootShard, barrier::EnterBarrierRequest{SnapshotEpoch(1), SnapshotTag(1), 400ms}))));
+  client_.create_file(kRootInode, "frame");
+  EXPECT_LT(simulator_.get_time() - start_time, 100ms);
+  EXPECT_TRUE(is_ok(
+      client_.run_task(session_.rename_entry({}, {kRootInode, "frame"}, {directory, "frame"}))));
+  EXPECT_GE(simulator_.get_time() - start_time, 400ms + barrier::kMaximumSuspension);
+  EXPECT_LT(simulator_.get_time() - start_time, 1s);
 }
 
 TEST_F(SnapshotTest, ShardEndsAnAbandonedBarrierAndReportsThat) {
