@@ -173,29 +173,50 @@ Task<> AddressManager::probe_clients(ProbeProtocol protocol, ReachabilityMonitor
     // ARP requests are broadcasts, so they are sent only while pings get no answer.
     const bool needs_sample =
         protocol == ProbeProtocol::kIcmp || !report_.reachability.silent_hosts.empty();
-    auto probe_hosts = [host = options_.host_network, protocol,
-                        hosts =
-                            monitor.select_probed_hosts(report_, list_reports(), needs_sample)] {
+    std::vector<Ipv4Address> hosts =
+        monitor.select_probed_hosts(report_, list_reports(), needs_sample);
+    if (protocol == ProbeProtocol::kIcmp) {
+      std::ranges::copy(partial_loss_.select_probed_hosts(report_, list_reports()),
+                        std::back_inserter(hosts));
+      std::ranges::sort(hosts);
+      hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());
+    }
+    auto probe_hosts = [host = options_.host_network, protocol, hosts = std::move(hosts)] {
       return host->probe_hosts(protocol, hosts);
     };
     const std::vector<Ipv4Address> answered_hosts =
         co_await run_blocking(pool_, std::move(probe_hosts));
     const ClientReachability current = monitor.finish_round(answered_hosts, list_reports());
     if (std::exchange(reported, current) != current) publish_report();
-    if (report_.is_eligible && monitor.has_lost_clients()) {
+    if (report_.can_hold_addresses() && monitor.has_lost_clients()) {
       spdlog::warn("NFS clients such as {} answer another node, but not this one",
                    format_ipv4_address(current.silent_hosts.front()));
     }
+    if (protocol == ProbeProtocol::kIcmp)
+      record_partial_loss(partial_loss_.finish_round(answered_hosts, list_reports()));
+  }
+}
+
+void AddressManager::record_partial_loss(const ClientReachability& reachability) {
+  if (std::exchange(report_.partial_reachability, reachability) != reachability) publish_report();
+  if (const auto host = partial_loss_.find_lost_host(); host && report_.is_eligible) {
+    spdlog::warn("the NFS client {} answers another node, but not this one",
+                 format_ipv4_address(*host));
   }
 }
 
 // Only this task adds and removes elements of held_addresses_.
 Task<> AddressManager::run_updates() {
   while (true) {
-    const bool is_eligible = !reachability_.has_lost_clients() &&
-                             !arp_reachability_.has_lost_clients() && quorum_start_time_ &&
-                             get_loop().get_time() >= *quorum_start_time_ + kEligibilityDelay;
-    if (std::exchange(report_.is_eligible, is_eligible) != is_eligible) publish_report();
+    const bool can_hold = !reachability_.has_lost_clients() &&
+                          !arp_reachability_.has_lost_clients() && quorum_start_time_ &&
+                          get_loop().get_time() >= *quorum_start_time_ + kEligibilityDelay;
+    const bool is_fallback = can_hold && partial_loss_.find_lost_host();
+    if (report_.can_hold_addresses() != can_hold || report_.is_fallback != is_fallback) {
+      report_.is_eligible = can_hold && !is_fallback;
+      report_.is_fallback = is_fallback;
+      publish_report();
+    }
     co_await release_addresses();
     co_await take_addresses();
     co_await renew_addresses();
@@ -211,7 +232,7 @@ bool AddressManager::is_responsible(Ipv4Address address) const {
 
 // A holder keeps an address until a better candidate has it, so that no connection is refused.
 bool AddressManager::should_hold(Ipv4Address address) const {
-  if (!report_.is_eligible) return false;
+  if (!report_.can_hold_addresses()) return false;
   const bool is_held = held_addresses_.contains(address);
   const std::vector<NodeId> candidates = ring_->list_candidates(address);
   if (std::ranges::count(candidates, node_) == 0) {
@@ -219,11 +240,21 @@ bool AddressManager::should_hold(Ipv4Address address) const {
            (is_held && get_loop().get_time() <
                            held_addresses_.at(address).responsibility_time + kRingChangeDelay);
   }
-  return std::none_of(candidates.begin(), std::ranges::find(candidates, node_), [&](NodeId node) {
-    const Neighbor& better = neighbors_.at(node);
-    if (!better.is_reachable || !better.report) return false;
-    return is_held ? better.report->is_holding(address) : better.report->is_eligible;
-  });
+  bool is_earlier = true;
+  for (const NodeId node : candidates) {
+    if (node == node_) {
+      is_earlier = false;
+      continue;
+    }
+    const Neighbor& other = neighbors_.at(node);
+    if (!other.is_reachable || !other.report) continue;
+    const bool is_better = report_.is_fallback ? is_earlier || other.report->is_eligible
+                                               : is_earlier && !other.report->is_fallback;
+    if (is_better &&
+        (is_held ? other.report->is_holding(address) : other.report->can_hold_addresses()))
+      return false;
+  }
+  return true;
 }
 
 Task<> AddressManager::release_addresses() {

@@ -7,6 +7,7 @@
 
 #include "failover/messages.h"
 #include "failover/options.h"
+#include "failover/partial_loss_monitor.h"
 #include "failover/reachability_monitor.h"
 #include "failover/ring.h"
 #include "rpc/endpoint.h"
@@ -82,6 +83,7 @@ class AddressManager {
 
   Task<> probe_clients(ProbeProtocol protocol, ReachabilityMonitor& monitor,
                        ClientReachability& reported);
+  void record_partial_loss(const ClientReachability& reachability);
   Task<> run_updates();
   Task<> release_addresses();
   Task<> take_addresses();
@@ -106,6 +108,7 @@ class AddressManager {
   HolderReport report_;
   ReachabilityMonitor reachability_{&HolderReport::reachability};
   ReachabilityMonitor arp_reachability_{&HolderReport::arp_reachability};
+  PartialLossMonitor partial_loss_;
   std::map<Ipv4Address, HeldAddress> held_addresses_;
   WaitList report_changes_;
   WaitList neighbor_changes_;

@@ -26,6 +26,12 @@ struct ClientReachability {
   // The silent hosts of its neighbors that answer this node.
   std::vector<Ipv4Address> reached_hosts;
 
+  void add_reached_hosts(const ClientReachability& neighbor,
+                         const std::vector<Ipv4Address>& answered_hosts) {
+    for (const Ipv4Address host : neighbor.silent_hosts) {
+      if (std::ranges::count(answered_hosts, host) > 0) reached_hosts.push_back(host);
+    }
+  }
   friend bool operator==(const ClientReachability&, const ClientReachability&) = default;
 };
 
@@ -37,7 +43,13 @@ struct HolderReport {
   std::vector<AddressReport> addresses;
   ClientReachability reachability;
   ClientReachability arp_reachability;
+  // See PartialLossMonitor.
+  ClientReachability partial_reachability;
+  // Set instead of is_eligible while the node has lost some of its clients. Every eligible
+  // candidate is then a better one.
+  bool is_fallback = false;
 
+  [[nodiscard]] bool can_hold_addresses() const { return is_eligible || is_fallback; }
   // Returns nullptr if the node has never held `address`.
   [[nodiscard]] const AddressReport* find_address(Ipv4Address address) const {
     const auto found = std::ranges::find(addresses, address, &AddressReport::address);

@@ -56,11 +56,9 @@ ClientReachability ReachabilityMonitor::finish_round(const Hosts& answered_hosts
   if (silent_round_count_ >= kRoundThreshold) own.silent_hosts = sampled_hosts_;
   bool is_confirmed = false;
   for (const HolderReport* report : neighbor_reports) {
-    is_confirmed |=
-        report->is_eligible && has_common_host(own.silent_hosts, (report->*field_).reached_hosts);
-    for (const Ipv4Address host : (report->*field_).silent_hosts) {
-      if (std::ranges::count(answered_hosts, host) > 0) own.reached_hosts.push_back(host);
-    }
+    is_confirmed |= report->can_hold_addresses() &&
+                    has_common_host(own.silent_hosts, (report->*field_).reached_hosts);
+    own.add_reached_hosts(report->*field_, answered_hosts);
   }
   confirmed_round_count_ = is_confirmed ? confirmed_round_count_ + 1 : 0;
   return own;

@@ -51,8 +51,11 @@ class FakeHostNetwork final : public HostNetwork {
   std::vector<Ipv4Address> probe_hosts(ProbeProtocol protocol,
                                        std::span<const Ipv4Address> hosts) override {
     const bool is_answered = reaches_clients && protocol == answered_protocol;
-    return std::exchange(answered_hosts_[protocol],
-                         {hosts.begin(), is_answered ? hosts.end() : hosts.begin()});
+    std::vector<Ipv4Address> answered_hosts;
+    std::ranges::copy_if(hosts, std::back_inserter(answered_hosts), [&](Ipv4Address host) {
+      return is_answered && !unreachable_hosts.contains(host);
+    });
+    return std::exchange(answered_hosts_[protocol], std::move(answered_hosts));
   }
   [[nodiscard]] bool has_address(Ipv4Address address) const {
     const auto found = expiry_times.find(address);
@@ -61,6 +64,7 @@ class FakeHostNetwork final : public HostNetwork {
 
   bool is_failing = false;
   bool reaches_clients = true;
+  std::set<Ipv4Address> unreachable_hosts;
   std::optional<ProbeProtocol> answered_protocol = ProbeProtocol::kIcmp;
   std::map<Ipv4Address, Duration> expiry_times;
   std::set<Ipv4Address> announced_addresses;
@@ -128,6 +132,13 @@ class AddressManagerTest : public SimulatedTest {
     machines_[index].host->get_process()->get_main_loop().post_from_any_thread(
         [&manager = machines_[index].node->manager, function] { function(manager); });
     simulator_.run_for(10ms);
+  }
+  // Connects the hosts from 1000 on to the address of which node `index` is the first candidate.
+  void connect_hosts(size_t index, uint32_t host_count) {
+    ConnectionTable table;
+    for (uint32_t host = 1000; host < 1000 + host_count; ++host)
+      table[Ipv4Address(index)].push_back({Ipv4Address(host), 700, 2049});
+    call_manager(index, [table](auto& manager) { manager.set_connections(table); });
   }
   void set_connection(size_t index) {
     call_manager(index,
@@ -242,6 +253,42 @@ TEST_F(AddressManagerTest, NodeYieldsItsAddressesIfItsUnreachableClientsIgnorePi
   get_network(0).reaches_clients = true;
   EXPECT_TRUE(
       simulator_.run_until([&] { return get_network(0).has_address(kAddress); }, kSettleTime));
+}
+
+TEST_F(AddressManagerTest, NodeYieldsItsAddressesWhileItCannotReachOneOfManyClients) {
+  connect_hosts(0, 500);
+  get_network(0).unreachable_hosts = {Ipv4Address(1250)};
+  simulator_.run_for(35s);
+  EXPECT_THAT(count_addresses(), ElementsAre(0, 3, 3));
+  EXPECT_FALSE(simulator_.run_until([&] { return get_network(0).has_address(kAddress); }, 1min));
+  get_network(0).unreachable_hosts.clear();
+  simulator_.run_for(kSettleTime);
+  EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
+}
+
+TEST_F(AddressManagerTest, ClientsThatNoNodeReachesMoveNoAddressAndHideNoOther) {
+  connect_hosts(0, 200);
+  for (uint32_t host = 1100; host < 1200; ++host) {
+    for (const size_t node : {0, 1, 2}) get_network(node).unreachable_hosts.emplace(host);
+  }
+  EXPECT_FALSE(simulator_.run_until([&] { return !get_network(0).has_address(kAddress); }, 2min));
+  get_network(0).unreachable_hosts.emplace(1050);
+  simulator_.run_for(40s);
+  EXPECT_THAT(count_addresses(), ElementsAre(0, 3, 3));
+}
+
+TEST_F(AddressManagerTest, EveryAddressKeepsAHolderIfEachNodeLosesAClient) {
+  for (const size_t node : {0, 1, 2}) {
+    connect_hosts(node, 10);
+    get_network(node).unreachable_hosts.emplace(1000 + node);
+  }
+  const auto has_no_holder = [&] {
+    return std::ranges::none_of(std::array<size_t, kNodeCount>{0, 1, 2}, [&](size_t node) {
+      return get_network(node).has_address(kAddress);
+    });
+  };
+  EXPECT_FALSE(simulator_.run_until(has_no_holder, 2min));
+  EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
 }
 
 // The check is expected to fail, because no neighbor can confirm that such a client is running.
