@@ -138,7 +138,7 @@ class Diagnosis {
                   fmt::format("nodes are being merged into node {}", *node.merge_target),
                   fmt::format("let 'reelfs node merge --node {}' finish", *node.merge_target));
     }
-    if (node.state == NodeState::kDraining) {
+    if (node.is_being_drained()) {
       get_problem(Health::kHealthy, fmt::format("{} is being drained", describe_node(node.id)),
                   fmt::format("when it is empty, run 'reelfs node remove --node {0}'; {1} "
                               "'reelfs node resume --node {0}'",

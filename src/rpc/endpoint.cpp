@@ -19,6 +19,13 @@ Task<Result<Bytes>> relay_request(Channel& channel, RelayRequest request) {
       request.method, allocate_frame().append(request.payload.get_view()), request.timeout);
 }
 
+Task<Result<Bytes>> relay_on_new_connection(ChannelEnvironment environment, LaneIndex lane,
+                                            RelayRequest request) {
+  environment.waits_for_accepted_connections = true;
+  Channel channel(environment, request.address, lane, TrafficClass::kMetadata, nullptr);
+  co_return co_await relay_request(channel, std::move(request));
+}
+
 }  // namespace
 
 Endpoint::Endpoint(Network& network, Options options)
@@ -37,6 +44,8 @@ Endpoint::Endpoint(Network& network, Options options)
                            .on_late_answer = options_.on_late_answer} {
   if (!options_.lane) return;
   register_handler<RelayRequest>(PeerRole::kNode, [this](RelayRequest request, CallContext) {
+    if (request.needs_new_connection)
+      return relay_on_new_connection(channel_environment_, *options_.lane, std::move(request));
     Channel& channel = get_channel(request.address, *options_.lane, TrafficClass::kMetadata);
     return relay_request(channel, std::move(request));
   });

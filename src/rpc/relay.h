@@ -19,6 +19,9 @@ struct RelayRequest {
   MethodId method;
   Bytes payload;
   Duration timeout{};
+  // Uses a connection of its own, and gives kTimeout if the destination's host accepts that but
+  // does not answer. Earlier releases ignore this.
+  bool needs_new_connection = false;
 };
 
 }  // namespace reelfs::rpc

@@ -61,7 +61,12 @@ struct NodeInfo {
   std::vector<DataDiskInfo> data_disks;
   // The node that gets this node's data directory as a data disk.
   std::optional<NodeId> merge_target;
+  // Set while a node that was being drained is dead. Requires feature version 5.
+  bool resumes_drain = false;
 
+  [[nodiscard]] bool is_being_drained() const {
+    return state == NodeState::kDraining || resumes_drain;
+  }
   [[nodiscard]] bool accepts_shards() const { return state == NodeState::kActive && !merge_target; }
   [[nodiscard]] bool is_merged_into(NodeId target) const {
     return state == NodeState::kRemoved && merge_target == target;
@@ -77,7 +82,7 @@ struct ShardInfo {
   // The first replica is the preferred leader.
   std::vector<NodeId> replicas;
   bool accepts_directories = true;
-  // The disks of `replicas` while the shard is being created; empty once it has had a leader.
+  // The disks of `replicas` while the shard is being created; empty once it has been opened.
   std::vector<DiskId> initial_disks;
   // The former replicas, until the last of `replicas` has become a voter in their stead.
   std::vector<NodeId> leaving_replicas;

@@ -35,7 +35,7 @@ ErasurePolicy::ErasurePolicy(const ClusterMap& map)
       rack_sizes_(map.nodes.size()) {
   std::set<uint32_t> machines;
   for (const NodeInfo& node : map.nodes) {
-    if (node.state != NodeState::kActive && node.state != NodeState::kDead) continue;
+    if (node.state == NodeState::kRemoved || node.is_being_drained()) continue;
     if (!machines.insert(get_machine(node.id)).second) continue;
     if (rack_sizes_[get_rack(node.id)]++ == 0) ++rack_count_;
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "controller/requests.h"
+#include "rpc/relay.h"
 #include "runtime/concurrency_limit.h"
 #include "runtime/test_hooks.h"
 
@@ -19,6 +20,19 @@ constexpr size_t kRelaysPerProbe = 5;
 // nodes are the exception: they tolerate two failures, and the other three can hold every copy.
 size_t get_unreachable_node_limit(size_t node_count) {
   return node_count == 5 ? 2 : node_count / 3;
+}
+
+// True if the node behind `relay` cannot call `node` on its open connection, or on a new one.
+Task<bool> is_call_failing(rpc::Channel& relay, const NodeInfo& node) {
+  for (const bool needs_new_connection : {false, true}) {
+    const auto result =
+        co_await relay.call(rpc::RelayRequest{node.address, GetSupportedVersionRequest::kMethod,
+                                              Bytes(encode_value(GetSupportedVersionRequest())),
+                                              kReachabilityProbeTimeout, needs_new_connection},
+                            kReachabilityProbeTimeout);
+    if (has_error(result, ErrorCode::kUnavailable)) co_return true;
+  }
+  co_return false;
 }
 
 }  // namespace
@@ -67,8 +81,10 @@ rpc::Channel& UnreachableNodeDetector::get_channel(const NodeInfo& node) const {
 Task<bool> UnreachableNodeDetector::confirm_call_failure(const NodeInfo& node,
                                                          const std::vector<NodeInfo>& relays) {
   const GetSupportedVersionRequest request;
-  const auto direct_result = co_await get_channel(node).call(request, kReachabilityProbeTimeout);
-  if (!has_error(direct_result, ErrorCode::kUnavailable)) co_return false;
+  // The leader of the controller needs no connection to its own node.
+  const NodeInfo own_node = *router_.get_map().find_node(router_.get_own_node());
+  if (node.id == own_node.id || !co_await is_call_failing(get_channel(own_node), node))
+    co_return false;
   bool is_confirmed = false;
   const size_t first_index = next_relay_index_++;
   for (size_t step = 0; step < std::min(kRelaysPerProbe, relays.size()); ++step) {
@@ -77,9 +93,7 @@ Task<bool> UnreachableNodeDetector::confirm_call_failure(const NodeInfo& node,
     rpc::Channel& channel = get_channel(relay);
     const auto relay_version = co_await channel.call(request, kReachabilityProbeTimeout);
     if (!relay_version) continue;
-    const auto relayed_result =
-        co_await channel.relay_call(get_channel(node), request, kReachabilityProbeTimeout);
-    if (!has_error(relayed_result, ErrorCode::kUnavailable)) co_return false;
+    if (!co_await is_call_failing(channel, node)) co_return false;
     is_confirmed = true;
   }
   co_return is_confirmed;

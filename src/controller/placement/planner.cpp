@@ -40,11 +40,16 @@ void update_node_states(ClusterMap& map, const Observation& observation,
   for (NodeInfo& node : map.nodes) {
     const std::optional<Duration> failure_duration =
         find_failure_duration(observation.nodes[node.id.value]);
-    if (node.state == NodeState::kActive && failure_duration >= options.dead_node_timeout) {
+    const bool can_die =
+        node.state == NodeState::kActive ||
+        (node.state == NodeState::kDraining && map.feature_version >= kFeatureVersion5);
+    if (can_die && failure_duration >= options.dead_node_timeout) {
       record_coverage("controller.node_dead");
+      node.resumes_drain = node.state == NodeState::kDraining;
       node.state = NodeState::kDead;
     } else if (node.state == NodeState::kDead && !failure_duration) {
-      node.state = NodeState::kActive;
+      node.state =
+          std::exchange(node.resumes_drain, false) ? NodeState::kDraining : NodeState::kActive;
     }
   }
 }
@@ -67,6 +72,24 @@ void abandon_if_stuck(const ClusterMap& map, const Observation& observation, Sha
   shard.initial_disks.clear();
 }
 
+// A founding voter that no leader has verified does not count, so the loss of another one would
+// stop the shard. It can be abandoned only while it is closed. A voter that is gone is not awaited.
+bool awaits_founding_voter(const ClusterMap& map, const Observation& observation,
+                           const ShardInfo& shard, const ReplicaStatus& leader) {
+  if (shard.accepts_directories || shard.id == kControllerShard || shard.initial_disks.empty())
+    return false;
+  for (size_t index = 0; index < shard.initial_disks.size(); ++index) {
+    const NodeId node = shard.replicas[index];
+    const NodeStatus* status = observation.nodes[node.value].status;
+    if (!map.nodes[node.value].accepts_shards() ||
+        (status != nullptr && status->disk != shard.initial_disks[index]))
+      return false;
+  }
+  return std::ranges::any_of(leader.group.followers, [](const raft::FollowerStatus& follower) {
+    return !follower.is_verified || follower.match_index == LogIndex();
+  });
+}
+
 void update_shard_states(ClusterMap& map, const Observation& observation,
                          const ControllerOptions& options) {
   for (ShardInfo* shard : list_all_shards(map)) {
@@ -75,6 +98,7 @@ void update_shard_states(ClusterMap& map, const Observation& observation,
       abandon_if_stuck(map, observation, *shard);
       continue;
     }
+    if (awaits_founding_voter(map, observation, *shard, *leader)) continue;
     shard->initial_disks.clear();
     if (has_settled_on_nodes(leader->group, shard->replicas)) shard->leaving_replicas.clear();
     // The lower limit for reopening keeps an estimate near the maximum from changing the map often.
@@ -152,7 +176,7 @@ void plan_shards(ClusterMap& map, const Observation& observation, const Controll
     const ReplicaStatus* leader = observation.find_leader(shard->id);
     ReplicaSet& set = sets.emplace_back(&shard->replicas, &shard->leaving_replicas);
     if (shard->id != kControllerShard) set.request_weight = request_weights[shard->id.value];
-    if (leader == nullptr) continue;
+    if (leader == nullptr || !shard->initial_disks.empty()) continue;
     set.byte_count = leader->byte_count;
     set.is_movable = true;
     set.sender = leader->group.self.node;
@@ -309,7 +333,7 @@ Status set_node_state(ClusterMap& map, const Observation& observation, NodeId no
   }
   NodeInfo& info = map.nodes[node.value];
   if (info.state != NodeState::kRemoved) info.merge_target.reset();
-  if (info.state == state) return {};
+  if (info.state == state || (state == NodeState::kDraining && info.resumes_drain)) return {};
   if (info.state == NodeState::kRemoved) {
     return make_error(ErrorCode::kInvalidArgument, "node {} has been removed", node);
   }
@@ -323,6 +347,7 @@ Status set_node_state(ClusterMap& map, const Observation& observation, NodeId no
                       static_cast<int>(state));
   }
   info.state = state;
+  info.resumes_drain = false;
   return {};
 }
 

@@ -1,7 +1,3 @@
-#include <gtest/gtest-spi.h>
-
-#include "admin/maintenance.h"
-#include "admin/recovery.h"
 #include "simulation/scenarios/file_system_test.h"
 
 namespace reelfs::simulation {
@@ -56,17 +52,9 @@ TEST_F(IsolatedFoundingVoterTest, ElectsLeaderIfIsolatedAfterShardCreation) {
   EXPECT_TRUE(is_ok(cluster_.wait_until_healthy()));
 }
 
-TEST_F(IsolatedFoundingVoterTest, KnownIssueElectsLeaderIfIsolatedDuringShardCreation) {
+TEST_F(IsolatedFoundingVoterTest, ElectsLeaderIfIsolatedDuringShardCreation) {
   ASSERT_NO_FATAL_FAILURE(replace_disk_during_partition(0s));
-  const Status health = cluster_.wait_until_healthy();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ok(health)), "no leader, waiting for node 3");
-  const auto plans = admin::plan_recovery(cluster_.collect_status().value(), {NodeId(3)});
-  ASSERT_TRUE(is_ok(plans));
-  for (const admin::RecoveryPlan& plan : *plans) {
-    EXPECT_TRUE(
-        is_ok(simulator_.run_task(admin::recover_shard(cluster_.get_admin_connection(), plan))));
-  }
-  EXPECT_TRUE(is_ok(cluster_.finish_recovery()));
+  EXPECT_TRUE(is_ok(cluster_.wait_until_healthy()));
 }
 
 }  // namespace

@@ -176,13 +176,12 @@ TEST_F(FirewalledNodeTest, NodeThatOnlyTheControllerCannotReachStaysActive) {
   EXPECT_EQ(get_coverage("controller.node_dead"), 0);
 }
 
-// The check is expected to fail, because the probes use the connections that are already open.
-TEST_F(FirewalledNodeTest, KnownIssueIsDeadAlthoughOldConnectionsWork) {
+TEST_F(FirewalledNodeTest, IsDeadAlthoughOldConnectionsWork) {
   start_with_files(make_disk_options(5, 0, 10s));
   simulator_.run_for(10s);
   simulator_.get_network().block_new_connections(get_host((get_controller_leader().value + 1) % 5));
   simulator_.run_for(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_coverage("controller.node_dead"), 1), "node_dead");
+  EXPECT_EQ(get_coverage("controller.node_dead"), 1);
 }
 
 using PartlyConnectedGatewayTest = simulation::HandoverFixture;

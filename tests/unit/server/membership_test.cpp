@@ -233,13 +233,26 @@ TEST_F(MembershipTest, ADrainFinishesThroughCrashes) {
 }
 
 // The first check is expected to fail: a draining node is never declared dead.
-TEST_F(MembershipTest, KnownIssueFailedDrainingNodeIsDeclaredDead) {
+TEST_F(MembershipTest, FailedDrainingNodeIsDeclaredDead) {
   start_loaded_cluster(5);
   ASSERT_TRUE(is_ok(request_state(NodeId(2), NodeState::kDraining)));
   cluster_->get_host(NodeId(2)).cut_power();
   simulator_.run_for(20s);
-  const NodeState node_state = collect_status().map->nodes[2].state;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node_state, NodeState::kDead), "node_state");
+  EXPECT_EQ(collect_status().map->nodes[2].state, NodeState::kDead);
+  ASSERT_TRUE(wait_until_removed(NodeId(2)));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  expect_intact_files();
+}
+
+TEST_F(MembershipTest, DrainContinuesWhenADeadNodeReturns) {
+  start_loaded_cluster(5);
+  ASSERT_TRUE(is_ok(request_state(NodeId(2), NodeState::kDraining)));
+  cluster_->get_host(NodeId(2)).cut_power();
+  simulator_.run_for(20s);
+  ASSERT_EQ(collect_status().map->nodes[2].state, NodeState::kDead);
+  cluster_->start_node(NodeId(2));
+  simulator_.run_for(10s);
+  EXPECT_EQ(collect_status().map->nodes[2].state, NodeState::kDraining);
   ASSERT_TRUE(wait_until_removed(NodeId(2)));
   ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
   expect_intact_files();
