@@ -118,8 +118,8 @@ void LaneHost::suspect_leaders(NodeId node) {
 
 Task<> LaneHost::run_ticks() {
   for (;;) {
-    const TimePoint due_time = get_loop().get_time() + options_.tick_interval;
-    co_await sleep_for(options_.tick_interval);
+    const TimePoint due_time = get_loop().get_time() + peers_.get_tick_interval();
+    co_await sleep_for(peers_.get_tick_interval());
     options_.on_tick_delay(get_loop().get_time() - due_time);
     ++tick_;
     const DiskMonitor* const monitor = options_.disk_monitor;

@@ -128,13 +128,32 @@ Peer& PeerTable::watch_peer(NodeId node) {
   return peer;
 }
 
+void PeerTable::adapt_timeouts() {
+  std::vector<Duration> round_trips;
+  for (const auto& [node, peer] : peers_) {
+    if (const auto round_trip = peer.round_trip.find_round_trip(get_loop().get_time()))
+      round_trips.push_back(*round_trip);
+  }
+  const double factor =
+      compute_timeout_factor(timeout_factor_, std::move(round_trips), options_.tick_interval);
+  if (std::exchange(timeout_factor_, factor) == factor) return;
+  record_coverage("raft.timeouts_adapted");
+  endpoint_.set_silence_timeout(std::chrono::round<Duration>(minimum_silence_timeout_ * factor));
+}
+
+Duration PeerTable::get_tick_interval() const {
+  return std::chrono::round<Duration>(options_.tick_interval * timeout_factor_);
+}
+
 void PeerTable::finish_tick() {
   if (tick_ % kHeartbeatTicks != 0) return;
+  adapt_timeouts();
   for (auto& [node, peer] : peers_) {
     if (tick_ % kAddressRefreshTicks == 0) update_address(node, peer);
     if (!peer.is_watched && tick_ >= peer.answer_end_tick) continue;
     peer.batch.heartbeat = {peer.led_groups.digest, peer.followed_groups.digest, peer.is_watched,
                             peer.call_failure_ticks >= kCallFailureTicks};
+    peer.round_trip.write_times(*peer.batch.heartbeat, get_loop().get_time());
     mark_queued(node, peer);
   }
 }
@@ -146,6 +165,7 @@ const Peer& PeerTable::record_batch(const MessageBatch& batch, const rpc::CallCo
   if (context.reply_path != nullptr) peer.reply_path = *context.reply_path;
   if (!batch.sender_address.empty()) peer.reported_address = batch.sender_address;
   if (batch.heartbeat) {
+    peer.round_trip.record_times(*batch.heartbeat, get_loop().get_time());
     peer.missing_heartbeat_ticks = 0;
     peer.reports_failed_calls = batch.heartbeat->has_failed_calls;
     if (batch.heartbeat->requests_heartbeats) peer.answer_end_tick = tick_ + kElectionTicks;

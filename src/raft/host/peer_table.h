@@ -8,6 +8,7 @@
 
 #include "raft/core/limits.h"
 #include "raft/host.h"
+#include "raft/host/congestion_meter.h"
 #include "raft/host/wire.h"
 
 namespace reelfs::raft {
@@ -37,6 +38,7 @@ struct Peer {
   TickCount missing_heartbeat_ticks = 0;
   // Heartbeat::has_failed_calls of its latest heartbeat.
   bool reports_failed_calls = false;
+  RoundTripMeter round_trip;
 
   std::string reported_address;
   std::string address;
@@ -73,6 +75,8 @@ class PeerTable {
   // Exchanges heartbeats with `node` until the next tick.
   Peer& watch_peer(NodeId node);
   void finish_tick();
+  // Exceeds the configured one, as does the endpoint's silence timeout, while most peers are late.
+  [[nodiscard]] Duration get_tick_interval() const;
 
   const Peer& record_batch(const MessageBatch& batch, const rpc::CallContext& context);
   // Returns nullopt unless `node` was heard within the election timeout.
@@ -92,6 +96,7 @@ class PeerTable {
  private:
   [[nodiscard]] bool has_recent_contact(const Peer& peer) const;
   void count_call_failures(Peer& peer) const;
+  void adapt_timeouts();
   void update_address(NodeId node, Peer& peer);
   void release_requests(NodeId node, Peer& peer);
   void mark_queued(NodeId node, Peer& peer);
@@ -104,6 +109,8 @@ class PeerTable {
   std::map<NodeId, Peer> peers_;
   std::vector<NodeId> queued_nodes_;
   TickCount tick_ = 0;
+  const Duration minimum_silence_timeout_ = endpoint_.get_silence_timeout();
+  double timeout_factor_ = 1;
 };
 
 }  // namespace reelfs::raft

@@ -1,6 +1,4 @@
 // Workers with a cache each, as mounts have, while nodes fail and return. All times are virtual.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/run_workload.h"
 #include "support/cluster_test.h"
 
@@ -116,7 +114,7 @@ TEST_F(FarmFaultTest, OverloadEndsWithTheLoad) {
   expect_no_backlog(measurements, 3);
 }
 
-TEST_F(FarmFaultTest, KnownIssueVerySlowServersKeepServingAfterASurge) {
+TEST_F(FarmFaultTest, VerySlowServersKeepServingAfterASurge) {
   packet_cost_ = 600us;
   load_.session_count = 300;
   load_.rate = 800;
@@ -125,7 +123,7 @@ TEST_F(FarmFaultTest, KnownIssueVerySlowServersKeepServingAfterASurge) {
   load_.surge_duration = 3s;
   const bench::Measurements measurements = run_farm([] {});
   const uint64_t operation_count = measurements.timeline.at(8).operations.get_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(operation_count, load_.rate / 2), "operation_count");
+  EXPECT_GT(operation_count, load_.rate / 2);
 }
 
 }  // namespace
