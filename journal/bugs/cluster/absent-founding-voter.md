@@ -1,4 +1,4 @@
-# A voter that missed a shard's creation does not count after another voter is lost (open)
+# A voter that missed a shard's creation does not count after another voter is lost
 
 - **Found by:** seed 9503083 of the simulation at 110e0ef. It has not been shown on real processes.
 - **Symptom:** shard 7 had no leader 120 s after the last fault, although all four nodes answered. `status` said that it waited for node 3.
@@ -9,10 +9,11 @@
   `abandon_if_stuck` does not apply: the controller saw the leader at 4.0 s, cleared `initial_disks` and set `accepts_directories`. Without `initial_disks`, node 1 does not bootstrap a verified replica either.
 - **Classification:** a product bug that costs availability. The injector damaged one disk, which is within its budget. The documented wait requires a reboot of the second voter, and node 1 never restarted.
 - **Remedy:** `reelfs recover --lost-node N --accept-data-loss`, which also expires all sessions.
-- **No fix was attempted.** Abandoning the shard is unsafe once it accepts directories. A process could verify its first replica of a shard that is newer than itself,
-  as `ReplicaSupervisor::bootstrap_shards` does, but that changes which votes count, and must exclude removed and damaged replicas.
-  Alternatively, the controller could keep a shard closed and abandonable until all founding voters are verified.
-- **Test:** `IsolatedFoundingVoterTest.KnownIssueElectsLeaderIfIsolatedDuringShardCreation`, in which a forced recovery then restores a healthy cluster.
-  `ElectsLeaderIfIsolatedAfterShardCreation` starts the partition 2 s later, and needs no recovery.
+- **Fix:** the controller keeps an added shard closed, unmoved and abandonable until its leader has verified every founding voter. It does not wait if one of them is dead, draining or has another disk.
+  Letting a process verify its first replica of a newer shard was rejected, because that changes which votes count.
+- **Cost:** while a founding voter is silent, and not yet dead, the added shard gets no directories.
+- **Remaining:** the shards of the first map accept directories from the start, and cannot be abandoned.
+- **Test:** `IsolatedFoundingVoterTest.ElectsLeaderIfIsolatedDuringShardCreation` was an expected failure.
+  `ElectsLeaderIfIsolatedAfterShardCreation` starts the partition 2 s later.
 
 Seed 9509106 of the same build also ends without leaders, there of two shards and the controller, and calls never return. Its [cause differs](drain-keeps-failed-voter.md).

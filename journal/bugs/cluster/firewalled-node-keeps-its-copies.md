@@ -17,4 +17,6 @@ No node is added to that set while more than a third fail, because such a cluste
 **Tests.** `FirewalledNodeTest.IsDeadUntilItAcceptsConnections` and `CanBeRemoved` failed before. `NodeThatOnlyTheControllerCannotReachStaysActive` checks the relays.
 They replace the script `firewalled_node_keeps_its_copies.py`, in which 0 of 40 creates blocked with the fix.
 
-**Remaining.** A node that still answers the controller or a relay on an older connection counts as reachable. `FirewalledNodeTest.KnownIssueIsDeadAlthoughOldConnectionsWork` shows that.
+**Old connections.** A node that still answered on an older connection counted as reachable. A probe that succeeds is now repeated on a new connection (`RelayRequest::needs_new_connection`), also by the relays.
+A host that accepts the connection but is late with the handshake counts as reachable, so that a storm of clients makes no node dead. That costs one handshake per node and probe.
+`FirewalledNodeTest.IsDeadAlthoughOldConnectionsWork` was an expected failure.

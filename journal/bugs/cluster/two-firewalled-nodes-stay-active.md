@@ -9,6 +9,6 @@
 **Fix.** With five reporting nodes the limit is two. They tolerate two failures, and the other three can hold every copy.
 A limit of any minority was rejected without a trial: five of twelve nodes may hold five fragments of a stripe, which is readable only while their old connections are used.
 
-**Remaining.** Larger shares, and [nodes with old connections](firewalled-node-keeps-its-copies.md). The latter need probes on new connections, also from the relays, which `RelayRequest` cannot ask for.
+**Remaining.** Larger shares. [Nodes with old connections](firewalled-node-keeps-its-copies.md) were fixed later.
 
 **Tests.** `FirewalledNodeTest.TwoOfFiveAreDead` failed before the fix. `tests/known_bugs/recovery/two_firewalled_nodes_stay_active.py` runs real processes.
