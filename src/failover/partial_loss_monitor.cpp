@@ -49,8 +49,8 @@ ClientReachability PartialLossMonitor::finish_round(const Hosts& answered_hosts,
     ++state.unconfirmed_round_count;
     if (++state.silent_round_count < kSilentRoundThreshold) continue;
     own.silent_hosts.push_back(host);
-    if (std::ranges::any_of(neighbor_reports, [&](const HolderReport* report) {
-          return std::ranges::count(report->partial_reachability.reached_hosts, host) > 0;
+    if (std::ranges::any_of(neighbor_reports, [address = host](const HolderReport* report) {
+          return std::ranges::count(report->partial_reachability.reached_hosts, address) > 0;
         })) {
       ++state.confirmed_round_count;
       state.unconfirmed_round_count = 0;
