@@ -25,7 +25,7 @@ constexpr int kMaximumSilenceDoublings = 2;
 constexpr Duration kSlowPeerDuration = 2s;
 // Consensus has few connections and must resume soon after a partition, so its timeout is constant.
 constexpr int kSilenceTimeoutsPerConsensusConnection = 4;
-// Bounds ChannelEnvironment::waits_for_accepted_connections, and the wait for a handshake.
+// Bounds ChannelEnvironment::waits_for_accepted_connections.
 constexpr Duration kAcceptedConnectionTimeout = 10s;
 constexpr Duration kMinimumReconnectDelay = 5ms;
 constexpr Duration kMaximumReconnectDelay = 100ms;
@@ -303,11 +303,6 @@ void Channel::count_silent_tick() {
   if (!is_consensus && silence_doubling_count_ < kMaximumSilenceDoublings)
     ++silence_doubling_count_;
   ++silence_timeout_count_;
-  // A replacement would queue behind the same handshakes, and so would every later one.
-  if (!is_consensus && is_accepted() && connection_->get_received_byte_count() == 0 &&
-      environment_.loop.get_time() - connect_time_ < kAcceptedConnectionTimeout) {
-    return;
-  }
   if (timeout >= kFinalSilenceTimeout ||
       silence_timeout_count_ >=
           (is_consensus ? kSilenceTimeoutsPerConsensusConnection : kSilenceTimeoutsPerConnection)) {

@@ -366,16 +366,6 @@ CO_TEST_F(EndpointTest, PausedCallerDoesNotSuspectThePeer) {
   EXPECT_TRUE(is_ok(co_await result.get_value()));
 }
 
-CO_TEST_F(EndpointTest, QueuedHandshakeIsNotReplaced) {
-  PacketQueue& queue = server_host_.get_packet_queue();
-  queue.set_costs({.handshake = 8s});
-  const Duration start_time = simulator_.get_time();
-  EXPECT_TRUE(has_error(co_await call_echo(), ErrorCode::kUnavailable));
-  EXPECT_LT(simulator_.get_time() - start_time, 1s);
-  while (!co_await call_echo()) CO_ASSERT_TRUE(simulator_.get_time() - start_time < 9s);
-  EXPECT_EQ(queue.get_handshake_count(), 1);
-}
-
 CO_TEST_F(EndpointTest, DuplicatedAndReorderedRequestsRunOnce) {
   simulator_.get_network().set_conditions(
       {.duplication_probability = 0.5, .reorder_probability = 0.3});
