@@ -14,3 +14,4 @@
   Pieces that followed the disk's latency stored 1 frame in 255 s.
   The rate is the trigger, and one writer suffices: in an independent retest, one writer at a time stored 1, 1 and 3 of 12 frames in 100 s. The script's control therefore runs at 3 MiB/s.
   It stored 12 of 12 frames in 29 s, against 0 in 100 s at 1 MiB/s (one run each). CI does not run the control.
+  Repeating an expired upload, instead of writing its ranges singly, changed nothing: 0 of 12 frames in 100 s (one run).
