@@ -16,7 +16,7 @@
 
 **Test.** `NfsAbandonedRequest.DoesNotRunBehindAnotherKilledCallAfterANetworkOutage`. The run with Linux lost 0 of 5 frames; it depends on the round trip, so it is not part of the suite.
 
-**Cost.** The first removal or change of attributes after an idle time takes up to 20 ms and one round trip more, and its refusal is one commit. Renames are exempt.
+**Cost.** The first removal or change of attributes after an idle time takes up to 20 ms and one round trip more, and its refusal is one commit. Renames are exempt. With Linux 6.1 on a busy machine, 24 such calls took 26 to 52 ms, also with `nconnect=4`.
 
 **Remains.** The second request still runs if it arrives over 20 ms after the reply: from a distant machine, behind much queued data, after a further packet loss, or on another connection of `nconnect`
 (`KnownIssueDoesNotRunBehindAnotherKilledCallOfADistantMachine`). No field of `SEQUENCE` repeats a value of the server, so those bytes and times equal a lookup and a removal of a waiting caller.
