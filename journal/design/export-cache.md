@@ -34,6 +34,19 @@ A lane renews its confirmation and its map for 30 minutes after a native request
 **Files.** The read of a native open returns the file's link directory, so an open in a cached directory is one request. It has no effect, so it is authorized afterwards.
 A lane remembers that the files it has created are no directories, which spares their `setattr` a read.
 
+## Pointers from other reads
+
+A miss cost two serial rounds of reads, and a read of every ancestor. But the lookup or listing that has found a directory has just read its parent pointer from its shard, at an instant without an intent, as a search would.
+The lane keeps those pointers. A directory whose parent is in the table takes the parent's export, after one confirmation, which all waiting requests share. On a busy lane it has usually happened already.
+
+| Rule | Bug in the model | Also planted in `ExportCacheTest` |
+|---|---|---|
+| The read started after the newest table was created. | `pointer_outlasts_key` | Yes |
+| The confirmation started after the read had ended. | `pointer_skips_confirmation` | No |
+
+With them the model has 357,664 states. Using a pointer from before the request's arrival without a confirmation was rejected: a delayed frame can hide a stopped clock.
+[The gain](../performance/slow-network-launch.md#changes) is half of the reads of a first launch.
+
 ## Options that were not built
 
 | Option | Why not |
@@ -42,7 +55,7 @@ A lane remembers that the files it has created are no directories, which spares 
 | A confirmation for each native request | It needs no clock, but takes the two round trips that the cache saves. |
 | A search that ends at a cached ancestor | It was built (8eb5c074). A fenced gateway does not know that the ancestor has left, so the answer would need a confirmation after the reads. A miss now reads the whole path. |
 | Keys that shard leaders hold, checked in each step | Raft would fence a stopped holder without any clock. But a move across a root would need every shard. |
-| Entries from the replies to lookups | The broker can still have a name whose move has been validated. |
+| Entries from the lookups that the broker answers | The broker can still have a name whose move has been validated. |
 
 ## The independent test
 
