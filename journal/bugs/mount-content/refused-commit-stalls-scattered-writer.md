@@ -17,8 +17,9 @@ Repeating the upload without a limit was rejected: `kOutOfRange` also means that
 | Build | Write requests until the former rate | Recovered within |
 |---|---|---|
 | Before | 119,722 | 110 s |
-| After | 290 | The first interval of 10 s |
+| After, at `-O1` | 290; 209 | The first interval of 10 s |
+| The same, with intervals of 2 s | 201; 247 | The first, at 2.3 and 0.54 times the former rate on a busy machine |
 
 **Cost.** A burst of more than 8,192 scattered writes to one file waits for its first commit. A commit that is refused for inline data is uploaded once more than before.
 
-**Tests.** In `OpenFileTest`: `ExpiredUploadIsRepeatedAndCommittedInOneRequest`, `FailedUploadsAreReplacedByFewWrites`, `ScatteredWriterIsAtMostAFewCommitsAhead`. `RecordsAreWrittenIfEveryUploadExpires` guards the progress.
+**Tests.** In `OpenFileTest`: `ExpiredUploadIsRepeatedAndCommittedInOneRequest`, `FailedUploadsAreReplacedByFewWrites`, `ScatteredWriterIsAtMostAFewCommitsAhead` fail without the fix. `RecordsAreWrittenIfEveryUploadExpires` guards the progress.

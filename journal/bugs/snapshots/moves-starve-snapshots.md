@@ -14,8 +14,9 @@
 
 The error names the step that timed out. A longer suspension in later attempts was rejected, because it would stop all changes, and for longer than documented.
 
-**Result.** The script's first snapshot took 2 s.
+**Result.** The script's first snapshot took 2 s in three runs, as in its control.
 
 **Cost.** One more round trip per snapshot. A change that spans shards can wait for the drain's timeout and the suspension together.
 
 **Tests.** In `SnapshotTest`: `IsCreatedPromptlyBesideMovesOnSlowDisks`, `IsConsistentIfCommitsOutlastTheSuspension`, `ShardEndsAnAbandonedSuspensionOfIntentsAndServesOtherChangesMeanwhile`.
+All three fail without the fix. The first two at first did not, with simulated latencies of up to 70 and 200 ms, and now have 200 and 500 ms.

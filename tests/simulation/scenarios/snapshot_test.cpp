@@ -277,7 +277,7 @@ TEST_F(SnapshotTest, IsInconsistentIfIntentsAreIgnored) {
 TEST_F(SnapshotTest, IsCreatedPromptlyBesideMovesOnSlowDisks) {
   run_workload(cluster_, {.workload = "move", .session_count = 64, .duration = 30s, .rate = 100},
                /*sessions_per_client=*/64, [&] {
-                 set_disk_latency(70ms);
+                 set_disk_latency(200ms);
                  for (int index = 0; index < 3; ++index) {
                    simulator_.run_for(3s);
                    const Duration start_time = simulator_.get_time();
@@ -289,7 +289,7 @@ TEST_F(SnapshotTest, IsCreatedPromptlyBesideMovesOnSlowDisks) {
 }
 
 TEST_F(SnapshotTest, IsConsistentIfCommitsOutlastTheSuspension) {
-  set_disk_latency(metadata::snapshot::kMaximumSuspension);
+  set_disk_latency(500ms);
   EXPECT_EQ(count_inconsistent_snapshots(), 0);
 }
 
