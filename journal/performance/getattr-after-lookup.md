@@ -1,4 +1,4 @@
-# The getattr after the lookup of a file
+# The getattr after the lookup of a file (built and reverted)
 
 **Problem.** A survey counted the requests of commands that nobody had tuned, on three local nodes. Its times, at a load of 90, decide nothing.
 
@@ -18,6 +18,7 @@ In a directory that keeps changing, no lease covers a file. The kernel follows e
 **Change.** `FoundAttributes` answers that getattr from the lookup if both belong to one system call: the same thread, with the same registers, and no other lookup of the file in between.
 Equal registers alone do not prove that, because `stat("file/")` fails without its getattr, and the next call can name `/proc/self/fd/N` in the same buffer. So a file that is open, or may have an `O_PATH` descriptor, is excluded.
 The mount does not see an `O_PATH` descriptor from `open_by_handle_at`; with one, that sequence returns the attributes of the failed call.
+**For that wrong answer the change was reverted.** It is the commit "Answer a file's getattr from the lookup of the same call", and passed the mount tests without a guest.
 
 A timeout on the lookup's reply would save the kernel's request too, but [can start after its invalidation](../bugs/mount-names/002-cached-removed-name.md).
 

@@ -18,7 +18,6 @@
 #include "fuse/locks/lost_lock_fence.h"
 #include "fuse/locks/open_file_synchronizer.h"
 #include "fuse/mount.h"
-#include "fuse/nodes/found_attributes.h"
 #include "fuse/nodes/invisible_rename_guard.h"
 #include "fuse/nodes/lookup_history.h"
 #include "fuse/nodes/miss_predictor.h"
@@ -137,7 +136,6 @@ struct MountState {
   FillHistory fills{nodes};
   LookupHistory lookups{nodes, fills};
   MissPredictor miss_predictor;
-  FoundAttributes found_attributes;
   DirectoryRelocator relocator{*this};
   ParentVerifier parent_verifier{*this};
   PermissionRefresher permission_refresher{*this};

@@ -49,8 +49,6 @@ std::optional<Attributes> find_created_attributes(Request& request, KernelNodeId
 
 // git and rsync rely on a modification time that does not change again without a new write.
 Task<Result<Attributes>> read_committed_attributes(Request& request, KernelNodeId node) {
-  if (auto found = co_await request.get_state().found_attributes.take_attributes(request, node))
-    co_return std::move(*found);
   const InodeId inode = request.get_inode(node);
   co_await request.get_session()->flush_inode(inode);
   co_return co_await request.get_session()->get_attributes(inode);

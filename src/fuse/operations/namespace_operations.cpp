@@ -114,7 +114,6 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
     if (precedes_search) state.parent_verifier.record_found_link(thread_id, std::move(found));
     co_return Status();
   }
-  if (attributes) co_await state.found_attributes.record_lookup(request, *attributes);
   co_return co_await reply_with_found_entry(request, name, std::move(attributes));
 }
 

@@ -107,30 +107,6 @@ TEST_F(MountRequestCountTest, MissOfANameWithADentrySendsOneLookup) {
                                      "test ! -e $directory/shot$run"));
 }
 
-TEST_F(MountRequestCountTest, StatOfAFileInAChangingDirectorySendsOneRequest) {
-  EXPECT_TRUE(expect_server_requests(2,
-                                     "dd if=/dev/null conv=excl status=none of=$directory/new$run; "
-                                     "stat $directory/file >/dev/null"));
-}
-
-// The first stat fails after its lookup. The second has the same registers, and sends no lookup.
-TEST_F(MountRequestCountTest, StatThroughADescriptorDoesNotUseTheLookupOfAnEarlierCall) {
-  ASSERT_TRUE(run_script("touch b/frame"));
-  const FileDescriptor file = open_file("a/frame", O_PATH);
-  std::array<char, PATH_MAX> path{};
-  struct stat attributes = {};
-  for (int size = 1; size <= 10; ++size) {
-    const std::string text = size % 2 == 1 ? get_path("a/frame/").native()
-                                           : fmt::format("/proc/self/fd/{}", file.get_value());
-    path.at(text.copy(path.data(), path.size() - 1)) = '\0';
-    ASSERT_EQ(truncate(get_path("b/frame").c_str(), size), 0);
-    const int error_number =
-        get_error_number(syscall(SYS_newfstatat, AT_FDCWD, path.data(), &attributes, 0, 0, 0));
-    EXPECT_EQ(error_number, size % 2 == 1 ? ENOTDIR : 0);
-    if (error_number == 0) EXPECT_EQ(attributes.st_size, size);
-  }
-}
-
 TEST_F(MountRequestCountTest, StatDoesNotReadTheTimesOfAChangingParent) {
   EXPECT_TRUE(expect_server_requests(2,
                                      "dd if=/dev/null conv=excl status=none of=$directory/new$run; "
