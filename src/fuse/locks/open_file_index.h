@@ -10,9 +10,9 @@
 
 namespace reelfs::fuse {
 
-// Tells which open files a lock call must visit, in a time that does not depend on the others.
-// A file is *changed* from the first request that can change it until its last close. Any other
-// file is *current* from a refresh until the recall of the key that covers its attributes.
+// Tells which open files the grant of a lock must refresh, in a time that does not depend on the
+// others. A file is *changed* from the first request that can change it until its last close. Any
+// other file is *current* from a refresh until the recall of the key that covers its attributes.
 class OpenFileIndex {
  public:
   // The node of each handle.
@@ -30,7 +30,6 @@ class OpenFileIndex {
   void recall_all_keys();
 
   [[nodiscard]] bool has_current_files() const { return !current_files_.empty(); }
-  [[nodiscard]] const InodeSet& get_changed_files() const { return changed_files_; }
   // Returns the files that are not current.
   [[nodiscard]] const InodeSet& get_unverified_files() const { return unverified_files_; }
   [[nodiscard]] const Handles& get_handles(InodeId inode) const { return files_.at(inode).handles; }

@@ -181,39 +181,17 @@ void OpenFileSynchronizer::invalidate_truncated_sizes() {
   });
 }
 
-Task<bool> OpenFileSynchronizer::confirm_clean_files() {
-  if (!dirty_inodes_.is_file_system_clean(state_.device)) co_return false;
-  // The write-backs that the kernel has queued make their files changed.
-  const KernelNodeId node = state_.writable_handles.begin()->first.first;
-  co_return (co_await state_.background_requests.wait_for_queued_requests(node)).has_value();
-}
-
-std::vector<KernelNodeId> OpenFileSynchronizer::list_writable_nodes(InodeId locked_inode,
-                                                                    bool lists_only_changed) const {
-  std::vector<KernelNodeId> nodes;
-  if (lists_only_changed) {
-    for (const InodeId inode : index_.get_changed_files()) {
-      if (inode == locked_inode) continue;
-      for (const auto& [id, node] : index_.get_handles(inode)) nodes.push_back(node);
-    }
-  } else {
-    for (const auto& [key, handle] : state_.writable_handles) {
-      if (handle->current->file->get_inode() != locked_inode) nodes.push_back(handle->node);
-    }
-  }
-  std::erase_if(nodes, [this](KernelNodeId id) { return !may_have_dirty_pages(state_, id); });
-  return nodes;
-}
-
 Task<> OpenFileSynchronizer::collect_other_stores(InodeId locked_inode) {
-  const auto is_other_file = [locked_inode](const auto& entry) {
-    return entry.second->current->file->get_inode() != locked_inode;
-  };
-  if (state_.is_stopping || std::ranges::none_of(state_.writable_handles, is_other_file)) co_return;
-  const std::vector<KernelNodeId> other_nodes =
-      list_writable_nodes(locked_inode, /*lists_only_changed=*/co_await confirm_clean_files());
-  if (other_nodes.empty()) co_return;
-  uncollected_nodes_.insert(other_nodes.begin(), other_nodes.end());
+  if (state_.is_stopping) co_return;
+  bool has_other_file = false;
+  for (const auto& [key, handle] : state_.writable_handles) {
+    if (handle->current->file->get_inode() == locked_inode ||
+        !may_have_dirty_pages(state_, handle->node))
+      continue;
+    uncollected_nodes_.insert(handle->node);
+    has_other_file = true;
+  }
+  if (!has_other_file) co_return;
   const Future<bool> completion = newest_collection_.emplace();
   const Semaphore::Permit permit = co_await collection_mutex_.acquire();
   std::vector<KernelNodeId> nodes(uncollected_nodes_.begin(), uncollected_nodes_.end());

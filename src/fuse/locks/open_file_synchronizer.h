@@ -8,7 +8,6 @@
 
 #include "client/file/open_file.h"
 #include "client/session/session.h"
-#include "fuse/locks/dirty_inode_probe.h"
 #include "fuse/locks/open_file_index.h"
 #include "fuse/nodes/node_table.h"
 #include "runtime/future.h"
@@ -64,16 +63,11 @@ class OpenFileSynchronizer {
   // Follows a refresh of `node` to the attributes with `change_counter`.
   void mark_current_if_leased(KernelNodeId node, client::Session& session, uint64_t change_counter);
   void mark_changed(KernelNodeId node);
-  // True if only changed files can have a store that the mount has not received.
-  Task<bool> confirm_clean_files();
-  [[nodiscard]] std::vector<KernelNodeId> list_writable_nodes(InodeId locked_inode,
-                                                              bool lists_only_changed) const;
 
   MountState& state_;
   OpenFileIndex index_;
   // Its recalls reach index_.
   SessionId attached_session_;
-  DirtyInodeProbe dirty_inodes_;
   Semaphore refresh_permits_{kMaximumActiveRefreshCount};
   // The opens that may not have returned.
   std::map<HandleId, KernelNodeId> truncating_opens_;

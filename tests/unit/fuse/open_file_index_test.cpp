@@ -41,11 +41,9 @@ TEST_F(OpenFileIndexTest, ChangedFileStaysUnverifiedUntilItsLastClose) {
   index_.remove_handle(kFrame, HandleId(2));
   index_.mark_current(kFrame, kShot);
   EXPECT_THAT(index_.get_unverified_files(), UnorderedElementsAre(kFrame));
-  EXPECT_THAT(index_.get_changed_files(), UnorderedElementsAre(kFrame));
   index_.remove_handle(kFrame, HandleId(3));
   index_.mark_changed(kFrame);
   EXPECT_THAT(index_.get_unverified_files(), IsEmpty());
-  EXPECT_THAT(index_.get_changed_files(), IsEmpty());
 }
 
 TEST_F(OpenFileIndexTest, FileWithTwoNodesIsNeverCurrent) {
