@@ -17,7 +17,10 @@ A wrong guess therefore costs time, and changes no result, as long as the kernel
 | If the call is already being repeated | The thread has had no `ESTALE` since its last create |
 
 One create that found no file turns the prediction on. A wrong one doubles the number of consecutive misses that it needs and adds 64, up to 4,096, and each right one subtracts 1.
-A name with a dentry is always looked up, so rewriting a known file is no guess. A wrong guess uses up the kernel's one repetition, so a move of the working directory in that millisecond can give `ESTALE`.
+A name with a dentry is always looked up, so rewriting a known file is no guess. 
+A wrong guess uses up the kernel's one repetition. A lookup of a moved directory knows that, and `ParentVerifier` gives `ESTALE` in a walk only if it cannot move the dentry at all.
+It now admits the repeated call then: the first attempt has verified the same dentry, so its `..` was right during the call. No test reaches that case.
+The mount recognizes the repeated call for 1 s, as for a create that meets a symbolic link.
 
 The kernel's stack is now read only at the second consecutive getattr of a directory. An exclusive create used to read it for each component.
 

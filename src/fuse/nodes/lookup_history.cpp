@@ -158,10 +158,14 @@ Task<> LookupHistory::begin_create_retry(pid_t thread_id, KernelName name, Confl
 std::optional<ConflictingEntry> LookupHistory::find_create_conflict(pid_t thread_id,
                                                                     const KernelName& name) {
   const std::optional<Retry>& retry = obtain_thread(thread_id).retry;
-  if (!retry || !retry->conflict || retry->conflict->name != name ||
-      read_kernel_time() >= retry->conflict->end_time)
-    return std::nullopt;
+  if (!is_repeating_create(thread_id) || retry->conflict->name != name) return std::nullopt;
   return ConflictingEntry{retry->conflict->attributes, retry->conflict->observation};
+}
+
+bool LookupHistory::is_repeating_create(pid_t thread_id) {
+  const ThreadState* thread = find_thread(thread_id);
+  return thread != nullptr && thread->retry && thread->retry->conflict &&
+         read_kernel_time() < thread->retry->conflict->end_time;
 }
 
 Task<> LookupHistory::begin_open_retry(pid_t thread_id, uint8_t access_mask) {

@@ -140,6 +140,8 @@ class LookupHistory {
   // Returns that entry during the repeated attempt. It has existed during the call, and another
   // create could fail with a second ESTALE.
   std::optional<ConflictingEntry> find_create_conflict(pid_t thread_id, const KernelName& name);
+  // True during that attempt.
+  [[nodiscard]] bool is_repeating_create(pid_t thread_id);
   // Like begin_retry, for an open that needs the rights `access_mask`.
   Task<> begin_open_retry(pid_t thread_id, uint8_t access_mask);
   // Returns that mask during the repeated attempt, and otherwise 0.
