@@ -45,6 +45,8 @@ struct PartitionRow {
   // The shards that owned the range earlier. They keep the records of the requests that they ran.
   std::vector<ShardId> previous_owners;
   AdoptionNumber adoption;
+  // The number of its rows in Table::kMovedSlice. From feature version 5.
+  uint64_t moved_slice_count = 0;
 
   [[nodiscard]] bool contains_hash(NameHash hash) const { return start <= hash && hash < end; }
 };
@@ -80,6 +82,8 @@ struct MovedEntriesRow {
   NameHash start;
   NameHash end;
   std::vector<HashedBucket> buckets;
+  // Of the receiving partition, so it is higher for each later move of a hash.
+  uint64_t previous_owner_count = 0;
 };
 
 struct LayoutEntry {
@@ -103,6 +107,9 @@ inline Key make_counters_key(InodeId directory) {
 inline Key make_layout_key(InodeId directory) { return {Table::kLayout, directory.value}; }
 inline Key make_activity_key(InodeId directory) {
   return {Table::kActivePartition, directory.value};
+}
+inline Key make_moved_slice_key(InodeId directory, uint64_t index) {
+  return {Table::kMovedSlice, directory.value, index};
 }
 inline NameHash parse_bucket_hash(std::string_view key) {
   return NameHash(Key::parse_integer(key, 1));

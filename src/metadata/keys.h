@@ -33,6 +33,7 @@ enum class Table : uint8_t {
   kLinkChangeLimit = 20,     // none: LinkChangeLimit
   kLinkChangeCount = 21,     // slot: uint64_t
   kMovedEntries = 22,        // directory, first name hash: MovedEntriesRow
+  kMovedSlice = 23,          // directory, index: MovedEntriesRow
   kIncompleteBlock = 24,     // inode, block index: rpc::Empty
   kMixedFile = 25,           // inode: rpc::Empty
   // Tables 32 to 63 belong to file content, locks and extended attributes; 64 to 95 to sessions.

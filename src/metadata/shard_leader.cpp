@@ -64,8 +64,8 @@ void ShardLeader::stop_tasks() {
   partitions_->wake_waiters();
 }
 
-void ShardLeader::record_entry_change(const HashedName& entry, uint64_t entry_count) {
-  partitions_->record_change(entry, entry_count);
+void ShardLeader::record_entry_change(const EntryChange& change) {
+  partitions_->record_change(change);
 }
 
 void ShardLeader::record_orphan() { sessions_->get_reclaimer().notify_orphan_added(); }

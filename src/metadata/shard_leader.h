@@ -100,7 +100,7 @@ class ShardLeader final : public LeaderContext, public EffectObserver {
 
  private:
   Task<Status> initialize_shard();
-  void record_entry_change(const HashedName& entry, uint64_t entry_count) override;
+  void record_entry_change(const EntryChange& change) override;
   void record_orphan() override;
 
   LaneResources& lane_;

@@ -10,7 +10,7 @@ struct Activity {
   std::set<InodeId> busy_inodes;
   std::set<InodeId> relinked_inodes;
   // Of the directories that have ever split.
-  std::map<InodeId, size_t> partition_counts;
+  std::map<InodeId, std::vector<NameHash>> partition_starts;
   std::set<InodeId> splitting_directories;
 };
 
@@ -53,7 +53,8 @@ Task<Status> read_intents(Context& context, Activity& activity) {
 
 Task<Status> read_layouts(Context& context, Activity& activity) {
   const auto record_layout = [&](std::string_view key, const metadata::LayoutRow& layout) {
-    activity.partition_counts[InodeId(metadata::Key::parse_integer(key, 0))] = layout.size();
+    auto& starts = activity.partition_starts[InodeId(metadata::Key::parse_integer(key, 0))];
+    for (const metadata::LayoutEntry& entry : layout) starts.push_back(entry.start);
   };
   co_return co_await context.visit_shards(context.get_connection().get_map().shards.size(),
                                           [&](ShardId shard) {
@@ -65,9 +66,9 @@ Task<Status> read_layouts(Context& context, Activity& activity) {
 std::set<InodeId> list_split_directories(const Activity& before, const Activity& after) {
   std::set<InodeId> directories = before.splitting_directories;
   directories.insert(after.splitting_directories.begin(), after.splitting_directories.end());
-  for (const auto& [directory, partition_count] : after.partition_counts) {
-    const auto previous = before.partition_counts.find(directory);
-    if (previous == before.partition_counts.end() || previous->second != partition_count) {
+  for (const auto& [directory, starts] : after.partition_starts) {
+    const auto previous = before.partition_starts.find(directory);
+    if (previous == before.partition_starts.end() || previous->second != starts) {
       directories.insert(directory);
     }
   }

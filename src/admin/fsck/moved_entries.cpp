@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metadata/session/interval_set.h"
+
 namespace reelfs::admin::fsck {
 
 using metadata::HashedBucket;
@@ -19,23 +21,25 @@ Task<Result<std::vector<HashedBucket>>> read_moved_buckets(Context& context, Ino
   for (const metadata::LayoutEntry& entry : layout.value_or(metadata::LayoutRow()))
     shards.insert(entry.shard);
   std::vector<MovedEntriesRow> rows;
-  const Key prefix(Table::kMovedEntries, directory.value);
-  for (const ShardId shard : shards) {
-    CO_RETURN_IF_ERROR(co_await context.scan_range<MovedEntriesRow>(
-        shard, std::string(prefix), std::string(prefix.get_prefix_end()), 2,
-        [&](std::string_view /*key*/, MovedEntriesRow& row) { rows.push_back(std::move(row)); }));
-  }
-  // A later split of a range moves only a part of it.
-  std::ranges::sort(rows, {},
-                    [](const MovedEntriesRow& row) { return row.end.value - row.start.value; });
-  std::vector<HashedBucket> buckets;
-  for (auto row = rows.begin(); row != rows.end(); ++row) {
-    for (HashedBucket& bucket : row->buckets) {
-      const auto contains_bucket = [&](const MovedEntriesRow& later) {
-        return later.start <= bucket.first && bucket.first < later.end;
-      };
-      if (std::none_of(rows.begin(), row, contains_bucket)) buckets.push_back(std::move(bucket));
+  for (const Table table : {Table::kMovedEntries, Table::kMovedSlice}) {
+    const Key prefix(table, directory.value);
+    for (const ShardId shard : shards) {
+      CO_RETURN_IF_ERROR(co_await context.scan_range<MovedEntriesRow>(
+          shard, std::string(prefix), std::string(prefix.get_prefix_end()), 2,
+          [&](std::string_view /*key*/, MovedEntriesRow& row) { rows.push_back(std::move(row)); }));
     }
+  }
+  // The latest move is first. Without previous_owner_count, it is that of the smallest range.
+  std::ranges::sort(rows, {}, [](const MovedEntriesRow& row) {
+    return std::pair(~row.previous_owner_count, row.end.value - row.start.value);
+  });
+  std::vector<HashedBucket> buckets;
+  metadata::session::IntervalSet moved_later;
+  for (MovedEntriesRow& row : rows) {
+    for (HashedBucket& bucket : row.buckets) {
+      if (!contains_value(moved_later, bucket.first.value)) buckets.push_back(std::move(bucket));
+    }
+    moved_later = compute_union(moved_later, {{row.start.value, row.end.value - 1}});
   }
   co_return buckets;
 }

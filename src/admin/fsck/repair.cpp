@@ -1,9 +1,12 @@
 #include "admin/fsck/repair.h"
 
+#include <span>
+
 #include "admin/display_text.h"
 #include "admin/map_change.h"
 #include "admin/path_resolver.h"
 #include "controller/requests.h"
+#include "runtime/test_hooks.h"
 
 namespace reelfs::admin::fsck {
 namespace {
@@ -39,6 +42,20 @@ class RepairSender {
       }
     }
     co_return Status();
+  }
+
+  // The moved entries of a large directory exceed the size of a message and of a step.
+  Task<Result<bool>> send_request(ShardId shard, const RepairPartitionRequest& request) {
+    const size_t page_size = should_force_path("fsck.restore_names_singly") ? 1 : 4096;
+    std::span<const metadata::HashedBucket> buckets = request.moved_buckets;
+    while (true) {
+      const auto page = buckets.first(std::min(page_size, buckets.size()));
+      buckets = buckets.subspan(page.size());
+      const RepairPartitionRequest part{
+          request.directory, {page.begin(), page.end()}, !buckets.empty()};
+      Result<bool> response = co_await send_request<RepairPartitionRequest>(shard, part);
+      if (!response.has_value() || buckets.empty()) co_return response;
+    }
   }
 
   // A conflict is with a client's transaction or lease.

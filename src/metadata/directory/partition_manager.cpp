@@ -7,6 +7,7 @@
 #include <map>
 
 #include "metadata/damage.h"
+#include "metadata/directory/incremental_split.h"
 #include "metadata/directory/split_plan.h"
 #include "metadata/leader_context.h"
 #include "runtime/test_hooks.h"
@@ -14,14 +15,8 @@
 namespace reelfs::metadata {
 namespace {
 
-// A split is one transaction. A partition that has outgrown the threshold by this factor, because
-// no shard was free to receive a part, stays whole.
-constexpr uint64_t kSplittableSizeFactor = 4;
-constexpr Duration kSplitConflictDelay = 5ms;
 constexpr Duration kSplitFailureDelay = 500ms;
 constexpr Duration kSplitDamageDelay = 10s;
-// An overloaded shard is slow to reach the others, and only the split can relieve it.
-constexpr Duration kSplitPrepareTimeout = 4 * kPrepareTimeout;
 // Larger copies of the moved entries get a step of their own, because the commit can also copy them
 // to the history of a snapshot, and its size is limited.
 constexpr size_t kMaximumMovedBytesPerCommit = size_t{2} << 20;
@@ -40,53 +35,20 @@ Duration choose_retry_delay(ErrorCode code) {
   return code == ErrorCode::kCorruptData ? kSplitDamageDelay : kSplitFailureDelay;
 }
 
-CheckPartitionUnchanged make_unchanged_check(InodeId directory, const PartitionRow& row,
-                                             const PartitionCounters& counters) {
-  return {directory, counters.change_counter, row.permissions, row.end};
-}
-
-// Adds the effects that move the range from points[i] to points[i + 1] to shards[i]. Returns the
-// rows of Table::kMovedEntries.
-std::vector<storage::Row> add_split_effects(Plan& plan, ShardId own_shard, InodeId directory,
-                                            PartitionRow partition,
-                                            std::vector<HashedBucket> buckets,
-                                            const std::vector<NameHash>& points,
-                                            const std::vector<ShardId>& shards) {
-  if (!is_bug_planted("metadata.split_forgets_records"))
-    partition.previous_owners.push_back(own_shard);
-  ShrinkPartition shrink{directory, points.front()};
-  ExtendLayout layout_change{directory};
-  std::vector<storage::Row> moved_rows;
-  auto bucket = std::ranges::lower_bound(buckets, points.front(), {}, &HashedBucket::first);
-  for (size_t index = 0; index < points.size(); ++index) {
-    AdoptPartition adoption{directory, partition};
-    adoption.partition.start = points[index];
-    if (index + 1 < points.size()) adoption.partition.end = points[index + 1];
-    for (; bucket != buckets.end() && bucket->first < adoption.partition.end; ++bucket) {
-      shrink.erased_entry_count += bucket->second.size();
-      adoption.buckets.push_back(std::move(*bucket));
-    }
-    if (!adoption.buckets.empty()) {
-      moved_rows.push_back(
-          {std::string(Key(Table::kMovedEntries, directory.value, points[index].value)),
-           Bytes(encode_value(
-               MovedEntriesRow{points[index], adoption.partition.end, adoption.buckets}))});
-    }
-    plan.add_effect(shards[index], std::move(adoption));
-    layout_change.new_entries.push_back({points[index], shards[index]});
-  }
-  plan.add_effect(own_shard, shrink);
-  plan.add_effect(get_home_shard(directory), std::move(layout_change));
-  return moved_rows;
-}
-
 }  // namespace
 
-void PartitionManager::record_change(const HashedName& entry, uint64_t entry_count) {
+void PartitionManager::record_change(const EntryChange& change) {
+  const auto& [entry, entry_count, entry_increment] = change;
   const SplitOptions& options = leader_.get_options().splits;
+  if (splitting_directories_.contains(entry.directory)) {
+    const auto split = incremental_splits_.find(entry.directory);
+    if (split != incremental_splits_.end())
+      split->second->record_change(entry.hash, entry_increment);
+    return;
+  }
   if (options.partition_limit <= 1 ||
-      entry_count > kSplittableSizeFactor * options.entry_threshold ||
-      splitting_directories_.contains(entry.directory)) {
+      (entry_count > get_scan_limit(options) &&
+       leader_.get_router().get_map().feature_version < kFeatureVersion5)) {
     return;
   }
   if (const TimePoint now = get_loop().get_time(); now >= window_end_) start_window(now);
@@ -162,7 +124,6 @@ Task<> PartitionManager::run_split(InodeId directory, std::vector<NameHash> hot_
 Task<Status> PartitionManager::split_partition(InodeId directory,
                                                const std::vector<NameHash>& hot_hashes) {
   const SplitOptions& options = leader_.get_options().splits;
-  const ShardId own_shard = leader_.get_shard_id();
   const ShardId home_shard = get_home_shard(directory);
   // One busy name cannot be divided, and must not block its partition for a scan.
   if (!hot_hashes.empty() && std::ranges::min(hot_hashes) == std::ranges::max(hot_hashes)) {
@@ -177,18 +138,34 @@ Task<Status> PartitionManager::split_partition(InodeId directory,
                           target_count - std::min(target_count, used_count));
   if (shards.empty()) co_return make_error(ErrorCode::kNoSpace);
 
+  CO_ASSIGN_OR_RETURN(const PartitionState state, co_await read_partition(directory, 0));
+  if (leader_.get_router().get_map().feature_version < kFeatureVersion5 ||
+      (state.counters.entry_count <= get_scan_limit(options) &&
+       !should_force_path("metadata.split_incrementally"))) {
+    co_return co_await split_in_one_transaction(directory, inode, hot_hashes, shards);
+  }
+  IncrementalSplit split(leader_, coordinator_, directory,
+                         choose_partition_count(options, 1, !hot_hashes.empty()));
+  incremental_splits_[directory] = &split;
+  const absl::Cleanup unregister_split = [&] { incremental_splits_.erase(directory); };
+  // Other partitions compete for the free shards meanwhile.
+  co_return co_await split.split_partition(hot_hashes, used_count == 1 ? shards.size() : 1);
+}
+
+Task<Status> PartitionManager::split_in_one_transaction(InodeId directory,
+                                                        const InodeSnapshot& inode,
+                                                        const std::vector<NameHash>& hot_hashes,
+                                                        const std::vector<ShardId>& shards) {
+  const ShardId own_shard = leader_.get_shard_id();
   // The oldest possible age puts the split ahead of the changes that are queued for the partition.
-  const Age age{WallTime(), get_loop().generate_random()};
-  LockClaims claims{{{LockScope::kPartition, directory}, LockMode::kExclusive}};
-  if (home_shard == own_shard) claims.push_back(make_inode_claim(directory, LockMode::kExclusive));
-  LockHolder locks(leader_.get_locks(), age);
-  CO_RETURN_IF_ERROR(co_await locks.acquire_locks(claims, WaitPolicy::kWaitForAny, kLockTimeout));
+  LockHolder locks(leader_.get_locks(), {WallTime(), get_loop().generate_random()});
+  CO_RETURN_IF_ERROR(co_await locks.acquire_locks(list_split_claims(own_shard, directory),
+                                                  WaitPolicy::kWaitForAny, kLockTimeout));
   running_splits_.try_emplace(directory);
-  const size_t bucket_limit = kSplittableSizeFactor * options.entry_threshold;
+  const size_t bucket_limit = get_scan_limit(leader_.get_options().splits);
   CO_ASSIGN_OR_RETURN(PartitionState state, co_await read_partition(directory, bucket_limit));
-  if (state.counters.entry_count > bucket_limit) co_return make_error(ErrorCode::kNoSpace);
-  uint64_t scanned_entry_count = 0;
-  for (const auto& [hash, bucket] : state.buckets) scanned_entry_count += bucket.size();
+  if (state.counters.entry_count > bucket_limit) co_return make_error(ErrorCode::kConflict);
+  const uint64_t scanned_entry_count = state.count_scanned_entries();
   if (scanned_entry_count != state.counters.entry_count) {
     co_return report_damage(
         fmt::format("directory {} has {} entries in its range on shard {}, but entry_count {}",
@@ -205,10 +182,13 @@ Task<Status> PartitionManager::split_partition(InodeId directory,
   if (points.empty()) co_return make_error(ErrorCode::kNoSpace);
 
   Plan plan(own_shard, kSplitPrepareTimeout);
-  plan.add_check(home_shard, CheckInode{directory, make_inode_state(inode.row)});
-  plan.add_check(own_shard, make_unchanged_check(directory, state.row, state.counters));
-  std::vector<storage::Row> moved_rows = add_split_effects(
-      plan, own_shard, directory, state.row, std::move(state.buckets), points, shards);
+  plan.add_check(get_home_shard(directory), CheckInode{directory, make_inode_state(inode.row)});
+  std::vector<storage::Row> moved_rows;
+  for (const MovedEntriesRow& row :
+       add_split_steps(plan, own_shard, directory, std::move(state), points, shards)) {
+    moved_rows.push_back({std::string(Key(Table::kMovedEntries, directory.value, row.start.value)),
+                          Bytes(encode_value(row))});
+  }
   if (leader_.get_router().get_map().feature_version < kFeatureVersion5) moved_rows.clear();
   const auto store_moved_rows = [&](storage::View& view) {
     for (const storage::Row& row : moved_rows) view.put_value(row.key, row.value);
@@ -221,7 +201,8 @@ Task<Status> PartitionManager::split_partition(InodeId directory,
     moved_rows.clear();
   }
   CO_RETURN_IF_ERROR(co_await coordinator_.commit_plan(plan, locks, store_moved_rows));
-  record_coverage(used_count == 1 ? "metadata.directory_split" : "metadata.partition_split");
+  record_coverage(inode.partition_shards.size() == 1 ? "metadata.directory_split"
+                                                     : "metadata.partition_split");
   co_return {};
 }
 
@@ -250,27 +231,17 @@ Task<> PartitionManager::monitor_idle_partitions() {
 Task<Status> PartitionManager::mark_partition_idle(InodeId directory, const PartitionState& state) {
   const ShardId own_shard = leader_.get_shard_id();
   Plan plan(own_shard);
-  plan.add_check(own_shard, make_unchanged_check(directory, state.row, state.counters));
+  plan.add_check(own_shard, make_unchanged_check(directory, state));
   plan.add_effect(own_shard, MarkPartitionIdle{directory});
   plan.add_effect(get_home_shard(directory), SetIdleCounters{directory, own_shard, state.counters});
   LockHolder locks(leader_.get_locks(), leader_.make_age());
   co_return co_await coordinator_.commit_plan(plan, locks);
 }
 
-Task<Result<PartitionManager::PartitionState>> PartitionManager::read_partition(
-    InodeId directory, size_t bucket_limit) {
-  return leader_.get_leadership().evaluate_step([=](storage::View& view) -> Result<PartitionState> {
-    const auto row = view.get_row<PartitionRow>(make_partition_key(directory));
-    if (!row) return make_error(ErrorCode::kStaleInode);
-    PartitionState state{*row,
-                         view.get_row<PartitionCounters>(make_counters_key(directory)).value()};
-    for (const storage::Row& bucket :
-         scan_buckets(view, directory, row->start, row->end, bucket_limit)) {
-      state.buckets.emplace_back(parse_bucket_hash(bucket.key),
-                                 storage::decode_row<BucketRow>(bucket.value));
-    }
-    return state;
-  });
+Task<Result<PartitionState>> PartitionManager::read_partition(InodeId directory,
+                                                              size_t bucket_limit) {
+  return leader_.get_leadership().evaluate_step(
+      [=](storage::View& view) { return load_partition_state(view, directory, bucket_limit); });
 }
 
 }  // namespace reelfs::metadata

@@ -6,10 +6,12 @@
 #include <map>
 #include <vector>
 
+#include "metadata/directory/split_steps.h"
 #include "metadata/messages.h"
-#include "metadata/transaction/coordinator.h"
 
 namespace reelfs::metadata {
+
+class IncrementalSplit;
 
 // Splits a shard's partitions when they are hot or large, and marks them idle when they have
 // cooled.
@@ -18,9 +20,8 @@ class PartitionManager {
   PartitionManager(LeaderContext& leader, Coordinator& coordinator)
       : leader_(leader), coordinator_(coordinator) {}
 
-  // Notes a change of `entry`, after which its partition has `entry_count` entries. May be called
-  // inside a step, after its last read.
-  void record_change(const HashedName& entry, uint64_t entry_count);
+  // May be called inside a step, after its last read.
+  void record_change(const EntryChange& change);
   // Like storage::Leadership::confirm_step. Meanwhile the change counts as a user of the partition.
   Task<Status> confirm_change(InodeId directory, storage::StepReceipt receipt);
   // Waits while a split holds the locks of the partition, for at most kLockTimeout.
@@ -31,12 +32,6 @@ class PartitionManager {
   Task<> monitor_idle_partitions();
 
  private:
-  struct PartitionState {
-    PartitionRow row;
-    PartitionCounters counters;
-    std::vector<HashedBucket> buckets;
-  };
-
   struct RecentChanges {
     std::vector<NameHash> hashes;
     // Set if concurrency_threshold was reached in the current window.
@@ -48,6 +43,9 @@ class PartitionManager {
   Task<> run_split(InodeId directory, std::vector<NameHash> hot_hashes);
   // `hot_hashes` are the recently changed names, or empty to divide the existing entries evenly.
   Task<Status> split_partition(InodeId directory, const std::vector<NameHash>& hot_hashes);
+  Task<Status> split_in_one_transaction(InodeId directory, const InodeSnapshot& inode,
+                                        const std::vector<NameHash>& hot_hashes,
+                                        const std::vector<ShardId>& shards);
   Task<Status> mark_partition_idle(InodeId directory, const PartitionState& state);
   Task<Result<PartitionState>> read_partition(InodeId directory, size_t bucket_limit);
 
@@ -61,6 +59,7 @@ class PartitionManager {
   // The directories that have just found no shard for a split by size.
   absl::flat_hash_set<InodeId> delayed_size_splits_;
   std::map<InodeId, WaitList> running_splits_;
+  absl::flat_hash_map<InodeId, IncrementalSplit*> incremental_splits_;
 };
 
 }  // namespace reelfs::metadata

@@ -55,6 +55,8 @@ struct RepairPartitionRequest {
   // From MovedEntriesRow. Those in a range that the partition gains are stored, unless their hash
   // has a misplaced entry. From feature version 5.
   std::vector<HashedBucket> moved_buckets;
+  // Only stores moved_buckets, as misplaced entries, for a later request. From feature version 5.
+  bool is_preparation = false;
 };
 
 // To the home shard of `inode`. Counts its blocks again, and erases those that a truncation or a

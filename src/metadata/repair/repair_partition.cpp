@@ -56,6 +56,27 @@ Task<Result<std::optional<PartitionRow>>> read_expected_partition(ShardLeader& l
                          inode.row.permissions};
 }
 
+Task<Result<bool>> store_absent_buckets(ShardLeader& leader, InodeId directory,
+                                        const std::map<NameHash, BucketRow>& buckets) {
+  return leader.get_leadership().execute_step([&buckets, directory](storage::View& view) {
+    view.read_with_prefetch(
+        [&] {
+          for (const auto& [hash, bucket] : buckets) {
+            const Key key = make_bucket_key(directory, hash);
+            if (!view.get_value(key)) view.insert_row(key, bucket);
+          }
+        },
+        [&] {
+          std::vector<std::string> keys;
+          keys.reserve(buckets.size());
+          for (const auto& [hash, bucket] : buckets)
+            keys.emplace_back(make_bucket_key(directory, hash));
+          return keys;
+        });
+    return Result<bool>(true);
+  });
+}
+
 }  // namespace
 
 Task<Result<bool>> repair_partition(ShardLeader& leader, RepairPartitionRequest request) {
@@ -81,14 +102,17 @@ Task<Result<bool>> repair_partition(ShardLeader& leader, RepairPartitionRequest 
                       }));
   if (!partition && !expected) co_return false;
 
+  std::map<NameHash, BucketRow> restored_buckets;
+  for (auto& [hash, bucket] : request.moved_buckets) {
+    if (expected && expected->contains_hash(hash) && !(partition && partition->contains_hash(hash)))
+      restored_buckets.emplace(hash, std::move(bucket));
+  }
+  if (request.is_preparation)
+    co_return co_await store_absent_buckets(leader, directory, restored_buckets);
+
   Plan plan(own_shard);
   if (inode) plan.add_check(home_shard, CheckInode{directory, make_inode_state(inode->row)});
-  std::map<NameHash, BucketRow> restored_buckets;
   if (expected) {
-    for (auto& [hash, bucket] : request.moved_buckets) {
-      if (expected->contains_hash(hash) && !(partition && partition->contains_hash(hash)))
-        restored_buckets.emplace(hash, std::move(bucket));
-    }
     if (!partition) {
       plan.add_effect(own_shard, AdoptPartition{directory, *expected});
       plan.add_effect(home_shard, SetIdleCounters{directory, own_shard});

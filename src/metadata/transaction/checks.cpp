@@ -105,9 +105,10 @@ Status validate_checks(storage::View& view, const ParticipantPlan& steps) {
   // A shard has at most one partition of a directory.
   for (const Effect& effect : steps.effects) {
     const auto* adoption = std::get_if<AdoptPartition>(&effect);
-    if (adoption != nullptr && view.get_value(make_partition_key(adoption->directory))) {
+    if (adoption == nullptr) continue;
+    const auto partition = view.get_row<PartitionRow>(make_partition_key(adoption->directory));
+    if (partition && partition->start != adoption->partition.end)
       return make_error(ErrorCode::kConflict);
-    }
   }
   return {};
 }

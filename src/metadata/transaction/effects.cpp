@@ -31,9 +31,7 @@ class EffectWriter {
   // Any read can restart the step, so the effects change only rows until this is called.
   Status finish_effects(EffectObserver& observer) {
     view_.end_reads();
-    for (const auto& [entry, entry_count] : changed_entries_) {
-      observer.record_entry_change(*entry, entry_count);
-    }
+    for (const EntryChange& change : changed_entries_) observer.record_entry_change(change);
     if (has_added_orphan_) observer.record_orphan();
     return std::move(status_);
   }
@@ -50,7 +48,8 @@ class EffectWriter {
       if (effect.target) counters.add_entry(*effect.target);
       context_.advance_change_counter(counters.change_counter);
       set_modification_time(directory, counters, std::nullopt);
-      changed_entries_.emplace_back(&effect.entry, counters.entry_count);
+      changed_entries_.push_back(
+          {effect.entry, counters.entry_count, (effect.target ? 1 : 0) - (old_target ? 1 : 0)});
     });
     if (leader_.get_shard_id() != get_home_shard(directory)) set_idle(directory, false);
   }
@@ -106,6 +105,8 @@ class EffectWriter {
       const Key prefix(Table::kMovedEntries, effect.directory.value);
       for (const storage::Row& row : view_.scan_rows(prefix, prefix.get_prefix_end(), kNoRowLimit))
         view_.erase_row(row.key);
+      for (uint64_t index = 0; index < partition->moved_slice_count; ++index)
+        view_.erase_row(make_moved_slice_key(effect.directory, index));
     }
     view_.erase_row(make_partition_key(effect.directory));
     view_.erase_row(make_counters_key(effect.directory));
@@ -177,22 +178,37 @@ class EffectWriter {
   }
 
   void operator()(const AdoptPartition& effect) {
-    PartitionRow partition = effect.partition;
+    const InodeId directory = effect.directory;
+    const auto extended = view_.get_row<PartitionRow>(make_partition_key(directory));
+    PartitionRow partition = extended.value_or(effect.partition);
+    partition.start = effect.partition.start;
+    for (const ShardId owner : effect.partition.previous_owners) {
+      if (std::ranges::count(partition.previous_owners, owner) == 0)
+        partition.previous_owners.push_back(owner);
+    }
     partition.adoption = load_adoption_counter(view_).get_next();
     view_.put_row(Key(Table::kAdoptionCounter), partition.adoption);
     PartitionCounters counters;
+    if (extended) counters = view_.get_row<PartitionCounters>(make_counters_key(directory)).value();
     for (const auto& [hash, bucket] : effect.buckets) {
       for (const BucketEntry& entry : bucket) counters.add_entry(entry.target);
-      view_.insert_row(make_bucket_key(effect.directory, hash), bucket);
+      view_.insert_row(make_bucket_key(directory, hash), bucket);
     }
-    view_.insert_row(make_partition_key(effect.directory), partition);
-    view_.insert_row(make_counters_key(effect.directory), counters);
-    view_.insert_row(make_activity_key(effect.directory), rpc::Empty());
+    view_.put_row(make_partition_key(directory), partition);
+    view_.put_row(make_counters_key(directory), counters);
+    if (!extended) view_.insert_row(make_activity_key(directory), rpc::Empty());
   }
 
   void operator()(const ExtendLayout& effect) {
     LayoutRow layout = load_layout(view_, effect.directory);
-    layout.insert(layout.end(), effect.new_entries.begin(), effect.new_entries.end());
+    for (const LayoutEntry& new_entry : effect.new_entries) {
+      const auto entry = std::ranges::find(layout, new_entry.shard, &LayoutEntry::shard);
+      if (entry == layout.end()) {
+        layout.push_back(new_entry);
+      } else {
+        entry->start = new_entry.start;
+      }
+    }
     std::ranges::sort(layout, {}, &LayoutEntry::start);
     view_.put_row(make_layout_key(effect.directory), layout);
     update_row<InodeRow>(make_inode_key(effect.directory),
@@ -349,8 +365,7 @@ class EffectWriter {
   storage::View& view_;
   ChangeContext context_;
   Status status_;
-  // With the entry count of the partition after each change.
-  absl::InlinedVector<std::pair<const HashedName*, uint64_t>, 2> changed_entries_;
+  absl::InlinedVector<EntryChange, 2> changed_entries_;
   bool has_added_orphan_ = false;
 };
 

@@ -5,13 +5,20 @@
 
 namespace reelfs::metadata {
 
+struct EntryChange {
+  const HashedName& entry;
+  // Of the partition, after the change.
+  uint64_t entry_count = 0;
+  // 1 for a new name, -1 for a removed one, and otherwise 0.
+  int entry_increment = 0;
+};
+
 // Is called inside the step that applies effects, also if that step is never committed.
 class EffectObserver {
  public:
   virtual ~EffectObserver() = default;
 
-  // `entry_count` is that of the partition after the change.
-  virtual void record_entry_change(const HashedName& entry, uint64_t entry_count) = 0;
+  virtual void record_entry_change(const EntryChange& change) = 0;
   virtual void record_orphan() = 0;
 };
 

@@ -145,11 +145,13 @@ struct ShrinkPartition {
   // The number of those entries, which other shards adopt.
   uint64_t erased_entry_count = 0;
 };
+// From feature version 5, it extends a partition that starts at partition.end.
 struct AdoptPartition {
   InodeId directory;
   PartitionRow partition;
   std::vector<HashedBucket> buckets;
 };
+// From feature version 5, an entry for a listed shard changes that shard's start.
 struct ExtendLayout {
   InodeId directory;
   LayoutRow new_entries;

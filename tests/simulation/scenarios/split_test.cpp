@@ -1,6 +1,4 @@
 // Directories with several partitions.
-#include <gtest/gtest-spi.h>
-
 #include "client/session/directory_reader.h"
 #include "metadata/damage.h"
 #include "runtime/wait_for_all.h"
@@ -26,24 +24,29 @@ class SplitTest : public FileSystemTest {
     }
   }
 
-  // Makes concurrent changes in a partition whose entry count is strictly between the bounds.
-  void load_partition(uint32_t lower_bound, uint32_t upper_bound) {
+  // Returns eight names of a partition whose entry count is strictly between the bounds.
+  std::vector<std::string> choose_partition_names(uint32_t lower_bound, uint32_t upper_bound) {
     const DirectoryLayout layout = client_.send_copy(GetDirectoryLayoutRequest{directory_}).value();
     std::map<ShardId, std::vector<std::string>> names_by_shard;
     const auto entries = client_.run_task(client::list_directory(session_, {}, directory_)).value();
     for (const DirectoryEntry& entry : entries) {
       names_by_shard[find_owner(layout, get_hash_after(entry.cookie))].push_back(entry.name);
     }
-    const auto partition = std::ranges::find_if(names_by_shard, [&](const auto& names) {
-      return names.second.size() > lower_bound && names.second.size() < upper_bound;
-    });
-    ASSERT_NE(partition, names_by_shard.end());
+    for (const auto& [shard, names] : names_by_shard) {
+      if (names.size() > lower_bound && names.size() < upper_bound)
+        return {names.begin(), names.begin() + 8};
+    }
+    ADD_FAILURE() << "no partition has over " << lower_bound << " entries";
+    return {};
+  }
+  // Removes `names`, and returns a task that changes them concurrently.
+  Task<> prepare_load(const std::vector<std::string>& names) {
     std::vector<Task<>> tasks;
-    for (const std::string& name : std::span(partition->second).first(8)) {
-      ASSERT_TRUE(is_ok(client_.run_task(session_.remove_entry({}, {directory_, name}))));
+    for (const std::string& name : names) {
+      EXPECT_TRUE(is_ok(client_.run_task(session_.remove_entry({}, {directory_, name}))));
       tasks.push_back(create_and_remove_entry({directory_, name}, 100));
     }
-    client_.run_task(wait_for_all(std::move(tasks)));
+    return wait_for_all(std::move(tasks));
   }
 
   InodeId directory_ = client_.create_directory(kRootInode, "shot");
@@ -150,17 +153,54 @@ TEST_F(SplitTest, PartitionAboveTheEntryThresholdSplitsForLoad) {
   for (uint32_t index = 0; index < 20 * kSplitThreshold; ++index) {
     client_.create_file(directory_, fmt::format("frame{}", index));
   }
-  ASSERT_NO_FATAL_FAILURE(load_partition(kSplitThreshold + 8, 4 * kSplitThreshold));
+  client_.run_task(prepare_load(choose_partition_names(kSplitThreshold + 8, 4 * kSplitThreshold)));
   EXPECT_GT(get_coverage("metadata.partition_split"), 0);
 }
 
-// The check is expected to fail, because a split is one transaction of bounded size.
-TEST_F(SplitTest, KnownIssuePartitionAboveFourTimesTheEntryThresholdSplitsForLoad) {
-  for (uint32_t index = 0; index < 37 * kSplitThreshold; ++index) {
-    client_.create_file(directory_, fmt::format("frame{}", index));
+// One partition is too large for a split in one transaction.
+class LargePartitionTest : public SplitTest {
+ protected:
+  void SetUp() override {
+    for (uint32_t index = 0; index < 37 * kSplitThreshold; ++index)
+      client_.create_file(directory_, *other_names_.insert(fmt::format("frame{}", index)));
+    hot_names_ = choose_partition_names((4 * kSplitThreshold) + 8, UINT32_MAX);
+    for (const std::string& name : hot_names_) other_names_.erase(name);
   }
-  ASSERT_NO_FATAL_FAILURE(load_partition(4 * kSplitThreshold + 8, UINT32_MAX));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_coverage("metadata.partition_split"), 0), "split");
+
+  std::vector<std::string> hot_names_;
+  std::multiset<std::string> other_names_;
+};
+
+TEST_F(LargePartitionTest, PartitionAboveFourTimesTheEntryThresholdSplitsForLoad) {
+  client_.run_task(prepare_load(hot_names_));
+  simulator_.run_for(2s);
+  EXPECT_GT(get_coverage("metadata.partition_split"), 0);
+  EXPECT_GT(get_coverage("metadata.partition_extended"), 8);
+  EXPECT_EQ(client_.list_names(directory_), other_names_);
+  std::set<ShardId> owners;
+  for (const std::string& name : hot_names_)
+    owners.insert(get_home_shard(client_.create_file(directory_, name)));
+  EXPECT_GT(owners.size(), 1);
+}
+
+TEST_F(LargePartitionTest, InterruptedSplitLosesNoEntry) {
+  const auto load = start_on_loop(client_.get_process().get_main_loop(), prepare_load(hot_names_));
+  ASSERT_TRUE(
+      simulator_.run_until([&] { return get_coverage("metadata.partition_extended") > 2; }, 10s));
+  for (NodeId node; node.value < cluster_.get_node_count(); node = node.get_next())
+    cluster_.get_host(node).kill_process();
+  restart_dead_nodes();
+  ASSERT_TRUE(simulator_.run_until([&] { return load.is_ready(); }, 2min));
+  EXPECT_EQ(client_.list_names(directory_), other_names_);
+}
+
+TEST_F(LargePartitionTest, TruncatedScanPreventsTheSplitAndLosesNoEntry) {
+  simulator_.get_hooks().plant_bug("metadata.truncate_range_scan");
+  client_.run_task(prepare_load(hot_names_));
+  simulator_.get_hooks().plant_bug("");
+  EXPECT_GT(get_coverage(metadata::kDamageCoverageName), 0);
+  EXPECT_EQ(get_coverage("metadata.partition_split"), 0);
+  EXPECT_EQ(client_.list_names(directory_), other_names_);
 }
 
 // The first scan of a split reads the entries to move, and the second those to erase.

@@ -166,6 +166,50 @@ TEST_F(FsckRepairTest, RestoresTheNamesOfARangeThatAPartitionRegains) {
   expect_complete_repair();
 }
 
+// Replaces /shot with a directory that has split incrementally.
+class FsckSliceRepairTest : public FsckRepairTest {
+ protected:
+  void SetUp() override {
+    simulator_.get_hooks().set_path_probability("metadata.split_incrementally", 1);
+    remove_shot();
+    for (int index = 0; index < 6; ++index)
+      ASSERT_TRUE(is_ok(run_client(publish_file(fmt::format("/shot/{}", index), 100))));
+    simulator_.run_for(3s);
+    shot_ = find_inode("/shot");
+    ASSERT_GE(list_names_of_split().size(), 2);
+  }
+  void remove_shot() {
+    for (const std::string& name : list_names("/shot")) {
+      ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {shot_, name}))));
+      published_files_.erase("/shot/" + name);
+    }
+    ASSERT_TRUE(is_ok(
+        run_client(session_->remove_entry({}, {kRootInode, "shot"}, RemoveKind::kDirectory))));
+  }
+};
+
+TEST_F(FsckSliceRepairTest, RestoresTheNamesOfDiscardedSlicesInPages) {
+  simulator_.get_hooks().set_path_probability("fsck.restore_names_singly", 1);
+  const std::set<std::string> expected_names = list_names("/shot");
+  std::map<ShardId, std::vector<std::string>> names_by_shard;
+  for (const std::string& name : list_names_of_split()) {
+    if (expected_names.contains(name)) names_by_shard[find_name_owner(name)].push_back(name);
+  }
+  for (const auto& [shard, names] : names_by_shard) {
+    for (const std::string& name : names) erase_entry(name);
+    apply_effect(shard, metadata::RemovePartition{shot_});
+  }
+  expect_complete_repair();
+  EXPECT_EQ(list_names("/shot"), expected_names);
+  EXPECT_EQ(find_inode("/lost+found"), InodeId());
+}
+
+TEST_F(FsckSliceRepairTest, RemovalOfADirectoryErasesItsMovedSlices) {
+  remove_shot();
+  simulator_.run_for(1s);
+  EXPECT_THAT(list_names_of_split(), IsEmpty());
+}
+
 TEST_F(FsckRepairTest, RemovalOfADirectoryErasesItsMovedEntries) {
   ASSERT_THAT(list_names_of_split(), testing::Not(IsEmpty()));
   for (const std::string& name : list_names("/shot"))
