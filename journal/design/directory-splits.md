@@ -126,4 +126,4 @@ Its effect on latency was not measured alone. The price is that `stat` of a busy
 ## A partition above 32,768 entries stays whole
 
 A split is one transaction, and blocks its partition for a time that follows the moved entries. A partition reaches that size only after its directory
-has split into 32, or into as many as the cluster had shards, so the load of uniform names is already spread that far. An incremental split was not built.
+has split into 32, or into as many as the cluster had shards, so the load of uniform names is already spread that far. An [incremental split](../bugs/cluster/large-partition-never-splits.md) was built later.

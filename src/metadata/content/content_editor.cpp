@@ -10,9 +10,6 @@ namespace reelfs::metadata::file {
 
 namespace {
 
-// A tail can grow to this multiple of Options::tail_limit while its chunk is being written.
-constexpr size_t kTailBacklogFactor = 8;
-
 // Extends `content` with zeros if necessary.
 void overwrite_bytes(std::string& content, size_t offset, const Bytes& data) {
   content.resize(std::max(content.size(), offset + data.size()));
@@ -149,7 +146,7 @@ bool ContentEditor::can_write_tail(ByteRange range) const {
   if (tail.is_empty()) return range.begin == row_.size && range.begin >= options_.tail_limit;
   return tail.begin <= range.begin && range.begin <= tail.end &&
          range.end - tail.begin <=
-             options_.tail_limit * (can_write_inline(range) ? 1 : kTailBacklogFactor);
+             (can_write_inline(range) ? options_.tail_limit : get_tail_capacity(options_));
 }
 
 void ContentEditor::write_tail(uint64_t offset, const Bytes& data) {

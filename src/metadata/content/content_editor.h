@@ -7,6 +7,9 @@
 
 namespace reelfs::metadata::file {
 
+// A tail can grow to this size while its chunk is being written.
+inline size_t get_tail_capacity(const Options& options) { return size_t{8} * options.tail_limit; }
+
 // What the leader does after a step that edited content.
 struct EditOutcome {
   std::vector<chunk::ChunkReference> released_chunks;

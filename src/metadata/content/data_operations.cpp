@@ -1,6 +1,7 @@
 #include "metadata/content/data_operations.h"
 
 #include "metadata/attributes/attribute_rules.h"
+#include "metadata/content/append_queue.h"
 #include "metadata/content/edit_file.h"
 #include "metadata/space_admission.h"
 #include "runtime/test_hooks.h"
@@ -115,6 +116,7 @@ Task<Result<WriteResponse>> commit_write(ShardLeader& leader, CommitWriteRequest
       leader.get_router().can_bypass_full_disks()) {
     request.chunk->error().code = ErrorCode::kUnavailable;
   }
+  CO_RETURN_IF_ERROR(co_await wait_for_tail_space(leader, request));
   const WriteRequest& write = request.write;
   const uint64_t length =
       request.chunk && *request.chunk ? (*request.chunk)->size : write.data.size();

@@ -159,6 +159,23 @@ TEST_F(DataPathTest, RandomBufferedWritesAppendsAndTruncationsMatchModel) {
   EXPECT_GT(get_coverage("file.tail_moved"), 0);
 }
 
+TEST_F(DataPathTest, BurstOfSmallAppendsSharesChunks) {
+  constexpr size_t kAppendCount = 600;
+  constexpr size_t kRecordSize = 1000;
+  const OpenToken token = open_token(inode_, kAccessWrite);
+  for (NodeId node; node.value < kNodeCount; node = node.get_next())
+    cluster_.get_host(node).set_disk_latency(5ms);
+  std::vector<Future<Result<WriteResponse>>> appends;
+  while (appends.size() < kAppendCount) {
+    appends.push_back(client_.start_task(session_.call(WriteRequest{
+        .inode = inode_, .token = token, .data = Bytes(std::string(kRecordSize, 'x'))})));
+  }
+  for (const auto& append : appends) ASSERT_TRUE(is_ok(wait_for_value(append)));
+  EXPECT_EQ(client_.get_attributes(inode_).size, kAppendCount * kRecordSize);
+  // All but those that move a tail to the inline row.
+  EXPECT_GT(get_coverage("file.tail_written"), kAppendCount * 9 / 10);
+}
+
 TEST_F(DataPathTest, ColdDataCrossesTheNetworkOnce) {
   write_data(0, 70 * kMebibyte + 12'345);
   flush_writes();
