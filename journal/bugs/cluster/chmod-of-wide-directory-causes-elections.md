@@ -9,13 +9,13 @@ A conflict of a move names one stale parent pointer, and only that was erased fr
 **Fixes.** One request recalls all named keys of a directory and scope from a broker. It revokes them in batches of at most 256 keys or about 4,096 grants, with one message for each holder, and serves requests in between.
 A move erases all pointers of its plan at its second stale one. A broker also counts its keys by shard and directory, so a new leader's question no longer scans all 262,144.
 
-FIGURES
+In the tester's scripts the `chmod` took 0.8 s, with 88 recalls and no election. The move took 0.13 s, against 8.85 s before (one run each).
 
 | Option | Result |
 |---|---|
 | Send each broker its list of keys | Not built. The leader would copy 6,000 keys for each of 96 brokers in one step. |
 | Erase all pointers at the first conflict | Not built. One moved ancestor, the usual case, would cost a round trip for each level. |
 
-**Tests.** `WideRecallTest` counts the requests, messages and visited keys, and `ContentionTest.MoveAfterARecursiveChmodNeedsFewAttempts` the attempts. They were not run without the fixes; the tester's scripts were.
+**Tests.** `WideRecallTest` counts the requests, messages and visited keys, and `ContentionTest.MoveAfterARecursiveChmodNeedsFewAttempts` the attempts. They were not run without the fixes.
 
 **Cost.** One field of feature version 5; until then each key has its own recall. The recall for one partition also revokes the directory's names in its other partitions.

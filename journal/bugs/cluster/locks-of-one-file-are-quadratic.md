@@ -10,7 +10,16 @@
 - The same index has the reservations and the waiters, so a release wakes only those whose range and type conflict with it.
 - Waiters for one exclusive range form a queue, of which only the first is woken. An owner that has a lock on the file does not queue, because the first may be waiting for that lock.
 
-FIGURES
+Locks and unlocks per second of library sessions in a closed loop. Five nodes and the load shared four cores of a busy machine. Each figure is one run of 8 s, and includes the [trees of the lock table](queue-for-one-name-collapses.md).
+
+| | 64 sessions | 8,000 sessions |
+|---|---|---|
+| A shared lock, before | 7,438 | 12, and an election |
+| After | 8,688 | 16,408 |
+| A blocking exclusive lock, before | 601 | 61 |
+| After | 622 | 362; 286 in the second half, against 734 with 64 |
+
+With 100 runnable threads on 32 cores, the exclusive lock of 8,000 sessions still fell to between 14 and 157 per second.
 
 | Option | Result |
 |---|---|

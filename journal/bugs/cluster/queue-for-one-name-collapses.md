@@ -10,7 +10,17 @@
 
 **Fixes.** The claimants of a key are in trees by age, and the intents in one by number. A new connection examines two sessions. A small append waits in a queue for the move of a full tail, and stores a chunk only after 250 ms at its head.
 
-FIGURES
+Calls per second of library sessions in a closed loop. Five nodes and the load shared four cores of a busy machine. Each figure is one run of 8 s.
+
+| | 64 sessions | 8,000 sessions | Elections with 8,000 |
+|---|---|---|---|
+| Replacements of one name, before | 314 | 43 | 0 |
+| After | 319 | 236; 179 in the second half | 0 |
+| Appends of 100 bytes, before | 7,460 | 308 | 2 |
+| With the trees | not run | 1,528 | 0 |
+| Also with the queue for the tail, in a development build | 8,074 | 5,571 | 0 |
+
+On those cores the tester's script took 28.3 s, and its control 16.6 s.
 
 | Option | Result |
 |---|---|
@@ -22,9 +32,9 @@ FIGURES
 **Wrong guess.** A closed loop of 8,000 replacements that had not drained after 50 s looked like another collapse. At 156 per second it needs that long.
 
 **Tests.** `LockTableTest.VisitsPerWaiterAreLogarithmicInTheQueueLength`, `SlotEpochDirectoryTest.NewSessionVisitsAConstantNumberOfEntries` and `DataPathTest.BurstOfSmallAppendsSharesChunks` count steps.
-The first two use counters that came with the fix, so they were not run without it.
+They were not run without the fixes; the first two use counters that came with them.
 
 **Cost.** One more lock and step for each small append. If no chunk can be written, an append to a full tail fails 250 ms later.
 
 **Remains.** A replacement across shards holds the name's queue for two commits. Resends cost time in proportion to the queue, and an NFS client reconnects for each, about every 3.5 s.
-With about a third of a core for each process, 3,175 of the tester's 8,000 renames finished in 90 s, against 315 before, while the control made 176 per second.
+With 100 runnable threads on 32 cores, 3,175 of the tester's 8,000 renames finished in 90 s, against 315 before, while the control made 176 per second.
