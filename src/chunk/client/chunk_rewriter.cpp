@@ -33,12 +33,13 @@ Task<Result<std::vector<ChunkReference>>> ChunkRewriter::rewrite_chunks(
     co_return make_error(ErrorCode::kUnavailable, "the rewrite was queued for over {} s",
                          kRewriteTimeout / 2s);
   }
-  if (!writer_.has_complete_group(request.storage_class)) {
+  const std::optional<ChunkWriter::Redundancy> redundancy = writer_.select_redundancy(request);
+  if (!redundancy) {
     co_return make_error(ErrorCode::kUnavailable,
                          "every chunk group of storage class {} has a member that is not writable",
                          static_cast<int>(request.storage_class));
   }
-  Result<std::vector<ChunkReference>> chunks = co_await copy_slices(request);
+  Result<std::vector<ChunkReference>> chunks = co_await copy_slices(request, *redundancy);
   const TimePoint end_time = get_loop().get_time();
   next_start_time_ = end_time + std::min(end_time - start_time, kMaximumRewritePause);
   reach_crash_point("chunk.rewritten_before_reply");
@@ -46,7 +47,7 @@ Task<Result<std::vector<ChunkReference>>> ChunkRewriter::rewrite_chunks(
 }
 
 Task<Result<std::vector<ChunkReference>>> ChunkRewriter::copy_slices(
-    const RewriteChunksRequest& request) {
+    const RewriteChunksRequest& request, ChunkWriter::Redundancy redundancy) {
   std::vector<Task<Result<Bytes>>> reads;
   for (const ChunkSlice& slice : request.slices) {
     for (const ChunkSlice& part : list_stored_slices(slice)) {
@@ -57,8 +58,7 @@ Task<Result<std::vector<ChunkReference>>> ChunkRewriter::copy_slices(
   record_coverage("chunk.rewrite_started");
   rewritten_bytes_ += data.size();
   if (should_force_path("chunk.delay_rewrite")) co_await sleep_for(kMaximumRewritePause);
-  co_return co_await writer_.write_to_class(request.inode, request.epoch, request.storage_class,
-                                            std::move(data), request.label);
+  co_return co_await writer_.write_to_class(request, redundancy, std::move(data));
 }
 
 }  // namespace reelfs::chunk

@@ -16,7 +16,8 @@ class ChunkRewriter {
   [[nodiscard]] uint64_t get_rewritten_bytes() const { return rewritten_bytes_; }
 
  private:
-  Task<Result<std::vector<ChunkReference>>> copy_slices(const RewriteChunksRequest& request);
+  Task<Result<std::vector<ChunkReference>>> copy_slices(const RewriteChunksRequest& request,
+                                                        ChunkWriter::Redundancy redundancy);
 
   ChunkReader& reader_;
   ChunkWriter& writer_;

@@ -83,14 +83,31 @@ bool ChunkWriter::has_complete_group(StorageClass storage_class) {
   return code && selector_.select_encoded_group(*code, WriteQuorum::kAllMembers, {});
 }
 
+std::optional<ChunkWriter::Redundancy> ChunkWriter::select_redundancy(
+    const RewriteChunksRequest& request) {
+  if (has_complete_group(request.storage_class)) return Redundancy();
+  if (request.storage_class == StorageClass::kBulkEncoded ||
+      std::ranges::any_of(request.slices, is_stripe, &ChunkSlice::chunk)) {
+    return std::nullopt;
+  }
+  size_t copy_count = 0;
+  for (const ChunkSlice& slice : request.slices)
+    copy_count = std::max(copy_count, selector_.count_readable_members(slice.chunk.group));
+  const Result<ChunkGroupId> group =
+      selector_.select_degraded_group({&request.storage_class, 1}, {});
+  if (!group || selector_.count_responsive_members(*group) < copy_count) return std::nullopt;
+  return Redundancy{WriteQuorum::kDurable, copy_count};
+}
+
 Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_to_class(
-    InodeId inode, WriteEpoch epoch, StorageClass storage_class, Bytes data,
-    std::optional<ChunkLabel> label) {
-  return admit_and_write({.inode = inode,
-                          .quorum = WriteQuorum::kAllMembers,
-                          .required_class = storage_class,
-                          .label = std::move(label)},
-                         epoch, storage_class == StorageClass::kBulkEncoded, std::move(data));
+    const RewriteChunksRequest& request, Redundancy redundancy, Bytes data) {
+  return admit_and_write({.inode = request.inode,
+                          .quorum = redundancy.quorum,
+                          .minimum_copy_count = redundancy.minimum_copy_count,
+                          .required_class = request.storage_class,
+                          .label = request.label},
+                         request.epoch, request.storage_class == StorageClass::kBulkEncoded,
+                         std::move(data));
 }
 
 Task<Result<std::vector<ChunkReference>>> ChunkWriter::write_parts(Write write, Bytes data,
@@ -143,6 +160,7 @@ Task<Result<ChunkReference>> ChunkWriter::write_copies(Write write, Bytes data) 
         chunk, {&data, 1}, write.label, write.quorum, exclusions);
     if (attempt->is_complete()) co_return chunk;
     if (write.quorum == WriteQuorum::kDurable && group_writer_.is_acceptable(*attempt) &&
+        attempt->count_members(WriteAttempt::Outcome::kStored) >= write.minimum_copy_count &&
         (get_loop().get_time() >= write.deadline ||
          !selector_.select_complete_group(classes, exclusions))) {
       record_coverage("chunk.majority_write");
@@ -151,6 +169,8 @@ Task<Result<ChunkReference>> ChunkWriter::write_copies(Write write, Bytes data) 
     }
     record_coverage("chunk.write_retried");
     last_error = attempt->last_error;
+    // No client waits for a rewrite, and each attempt leaves garbage.
+    if (!complete_group && write.minimum_copy_count > 0) break;
     if (!complete_group) co_await sleep_for(kWriteRetryDelay);
   } while (get_loop().get_time() < write.deadline);
   co_return make_error(ErrorCode::kUnavailable, "no chunk group stored {} bytes of inode {}: {}",

@@ -2,6 +2,7 @@
 
 #include "chunk/client/group_writer.h"
 #include "chunk/epoch_source.h"
+#include "chunk/rewrite_request.h"
 #include "runtime/semaphore.h"
 
 namespace reelfs::chunk {
@@ -22,18 +23,25 @@ class ChunkWriter {
                                                        std::optional<uint64_t> file_offset,
                                                        Bytes data);
 
-  // False if write_to_class would fail at once.
-  bool has_complete_group(StorageClass storage_class);
-  // Stores `data` on all members of groups of `storage_class`, and returns its parts in order.
-  Task<Result<std::vector<ChunkReference>>> write_to_class(InodeId inode, WriteEpoch epoch,
-                                                           StorageClass storage_class, Bytes data,
-                                                           std::optional<ChunkLabel> label);
+  // What a rewrite must store before it may replace its source.
+  struct Redundancy {
+    WriteQuorum quorum = WriteQuorum::kAllMembers;
+    // For WriteQuorum::kDurable.
+    size_t minimum_copy_count = 0;
+  };
+  // Requires all members, or else as many copies as are readable of each slice of `request`.
+  // Returns nothing if no group can store either.
+  std::optional<Redundancy> select_redundancy(const RewriteChunksRequest& request);
+  // Stores `data` in groups of the request's class, and returns its parts in order.
+  Task<Result<std::vector<ChunkReference>>> write_to_class(const RewriteChunksRequest& request,
+                                                           Redundancy redundancy, Bytes data);
 
  private:
   struct Write {
     InodeId inode;
     WriteEpoch epoch;
     WriteQuorum quorum = WriteQuorum::kDurable;
+    size_t minimum_copy_count = 0;
     // No further group is tried after it. It includes the wait for outstanding_bytes_ since the
     // lane last stored anything, so that a backlog without progress is refused in time too.
     TimePoint deadline;
@@ -43,6 +51,7 @@ class ChunkWriter {
   };
   using PartWriter = std::function<Task<Result<ChunkReference>>(Write, Bytes)>;
 
+  bool has_complete_group(StorageClass storage_class);
   // Waits for outstanding_bytes_ once, and then sets write.epoch and write.deadline.
   Task<Result<std::vector<ChunkReference>>> admit_and_write(Write write, EpochSource epoch,
                                                             bool prefers_stripes, Bytes data);

@@ -46,6 +46,19 @@ size_t GroupSelector::count_unresponsive_members(ChunkGroupId group,
       [&](StorageTarget target) { return !is_responsive(target, exclusions); });
 }
 
+size_t GroupSelector::count_readable_members(ChunkGroupId group) {
+  return std::ranges::count_if(list_member_targets(peers_.get_map(), group),
+                               [&](StorageTarget target) {
+                                 return peers_.get_data_channel(target.node).is_healthy() &&
+                                        peers_.get_disk_condition(target) < DiskCondition::kStalled;
+                               });
+}
+
+size_t GroupSelector::count_responsive_members(ChunkGroupId group) {
+  return std::ranges::count_if(list_member_targets(peers_.get_map(), group),
+                               [&](StorageTarget target) { return is_responsive(target, {}); });
+}
+
 bool GroupSelector::can_store_stripe(ChunkGroupId group, WriteQuorum quorum,
                                      const WriteExclusions& exclusions) {
   const ClusterMap& map = peers_.get_map();

@@ -32,6 +32,8 @@ struct WriteTargetState {
   TimePoint avoidance_end_time = TimePoint::min();
   TimePoint full_end_time = TimePoint::min();
   bool has_last_write_failed = false;
+  // The last write failed with kNoSpace.
+  bool was_full = false;
 };
 
 // The failures that one write has met, which it remembers for longer than the avoidance period.
@@ -58,6 +60,10 @@ class GroupSelector {
   // possible are responsive. Fails with kNoSpace if every group has a full member.
   Result<ChunkGroupId> select_degraded_group(std::span<const StorageClass> classes,
                                              const WriteExclusions& exclusions);
+
+  // Returns the members of `group` whose node and disk answer, even if the disk is full or slow.
+  size_t count_readable_members(ChunkGroupId group);
+  size_t count_responsive_members(ChunkGroupId group);
 
   // Returns nothing if the cluster has no open encoded group.
   std::optional<ErasureCode> get_erasure_code();

@@ -32,6 +32,7 @@ Task<std::shared_ptr<WriteAttempt>> GroupWriter::write_to_group(
         {target, Outcome::kUnsent, selector_.is_responsive(target, exclusions)});
   }
   size_t working_count = 0;
+  bool has_full_member = false;
   for (size_t index = 0; index < attempt->members.size(); ++index) {
     WriteAttempt::Member& member = attempt->members[index];
     const WriteTargetState& state = selector_.get_state(member.target);
@@ -47,14 +48,29 @@ Task<std::shared_ptr<WriteAttempt>> GroupWriter::write_to_group(
                       .member_disks = group.member_disks,
                       .label = label};
     if (!state.has_last_write_failed) ++working_count;
+    has_full_member |= state.was_full;
   }
-  if (working_count >= get_majority(attempt->members.size()) ||
-      co_await probe_failed_members(attempt)) {
+  bool can_succeed = true;
+  if (has_full_member) can_succeed = co_await probe_full_members(attempt);
+  if (can_succeed && working_count < get_majority(attempt->members.size()))
+    can_succeed = co_await probe_failed_members(attempt);
+  if (can_succeed) {
     for (size_t index = 0; index < attempt->members.size(); ++index) start_call(attempt, index);
     co_await wait_for_members(*attempt, quorum);
   }
   finish_attempt(*attempt, exclusions);
   co_return attempt;
+}
+
+Task<bool> GroupWriter::probe_full_members(std::shared_ptr<WriteAttempt> attempt) {
+  record_coverage("chunk.full_members_probed");
+  for (size_t index = 0; index < attempt->members.size(); ++index) {
+    if (selector_.get_state(attempt->members[index].target).was_full) start_call(attempt, index);
+  }
+  const TimePoint deadline = get_loop().get_time() + options_.straggler_timeout;
+  while (attempt->count_members(Outcome::kPending) > 0 && get_loop().get_time() < deadline)
+    co_await attempt->progress.wait_for(deadline - get_loop().get_time());
+  co_return attempt->count_members(Outcome::kFull) == 0;
 }
 
 Task<bool> GroupWriter::probe_failed_members(std::shared_ptr<WriteAttempt> attempt) {
@@ -137,13 +153,14 @@ Task<> GroupWriter::call_member(std::shared_ptr<WriteAttempt> attempt, size_t me
       {chunk, member.target}, [&member] { return member.request; });
   state.outstanding_bytes -= size;
   state.has_last_write_failed = !available_bytes.has_value();
+  state.was_full = has_error(available_bytes, ErrorCode::kNoSpace);
   if (attempt->is_finished) --state.overdue_call_count;
 
   const TimePoint avoidance_end_time = get_loop().get_time() + options_.avoidance_period;
   if (available_bytes) {
     member.outcome = Outcome::kStored;
     state.available_bytes = *available_bytes;
-  } else if (available_bytes.error().code == ErrorCode::kNoSpace) {
+  } else if (state.was_full) {
     member.outcome = Outcome::kFull;
     state.full_end_time = avoidance_end_time;
   } else {

@@ -60,6 +60,9 @@ class GroupWriter {
  private:
   [[nodiscard]] bool is_durable(const WriteAttempt& attempt,
                                 bool counts_pending_members = false) const;
+  // Writes to the members that were full. Returns false if one still is, which makes the attempt
+  // unacceptable. Otherwise each retry would leave garbage on the other members.
+  Task<bool> probe_full_members(std::shared_ptr<WriteAttempt> attempt);
   // Writes to the members whose last write failed, if a majority needs any of them. Returns whether
   // the other members can then complete one. Otherwise each retry would leave a copy on those.
   Task<bool> probe_failed_members(std::shared_ptr<WriteAttempt> attempt);

@@ -103,7 +103,7 @@ RewritePlan plan_rewrite(const ExtentList& extents, const ClusterMap& map,
             adds_space(map.replica_count)};
   }
   if (!storage.has_data_disks) return {};
-  RewritePlan plan{.storage_class = StorageClass::kBulkReplicated};
+  RewritePlan plan{.storage_class = StorageClass::kBulkReplicated, .adds_space = true};
   std::ranges::copy_if(extents, std::back_inserter(plan.source), [&](const Extent& extent) {
     const ChunkGroupInfo* group = chunk::find_chunk_group(map, extent.chunk.group);
     return group == nullptr || group->storage_class == StorageClass::kFlashReplicated;

@@ -15,7 +15,7 @@ struct RewritePlan {
   // Empty if there is nothing to improve.
   ExtentList source;
   StorageClass storage_class = StorageClass::kBulkEncoded;
-  // True if the new form is larger than the old one.
+  // True if the new form is larger than the old one, or moves it from flash to the data disks.
   bool adds_space = false;
 };
 

@@ -128,6 +128,16 @@ TEST_F(ChunkClientTest, FullClusterReturnsNoSpaceUntilChunksAreDeleted) {
   expect_readable(1, commit_chunks(0, 30, 10'000));
 }
 
+TEST_F(ChunkClientTest, RepeatedRefusalsLeaveNoCopiesOnTheOtherMembers) {
+  start_cluster(3);
+  get_disk(1).set_capacity(get_disk(1).get_used_bytes() + 1000);
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    EXPECT_TRUE(has_error(run_on_node(0, write_content(0, 10'000)), ErrorCode::kNoSpace));
+    simulator_.run_for(1500ms);
+    EXPECT_LE(count_stored_chunks(), 2);
+  }
+}
+
 TEST_F(ChunkClientTest, MissingChunkIsNotFoundOnlyIfAllMembersSaySo) {
   start_cluster(3);
   ChunkReference chunk = commit_chunks(0, 1).front();

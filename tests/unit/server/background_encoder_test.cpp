@@ -56,11 +56,11 @@ class BackgroundEncoderTest : public ClusterTest {
     file_ = &client_->process.adopt_object(
         run_client(session_->create_file({}, {kRootInode, name}, {.open = options})).value());
   }
-  void write_range(size_t begin, size_t end) {
+  void write_range(size_t begin, size_t end, size_t write_size = kWriteSize) {
     std::string& content = published_files_[path_];
     content.resize(std::max(content.size(), end));
-    for (size_t offset = begin; offset < end; offset += kWriteSize) {
-      std::string data(std::min(kWriteSize, end - offset), '\0');
+    for (size_t offset = begin; offset < end; offset += write_size) {
+      std::string data(std::min(write_size, end - offset), '\0');
       for (char& byte : data) byte = static_cast<char>(simulator_.get_random().generate_bits());
       content.replace(offset, data.size(), data);
       ASSERT_TRUE(is_ok(run_client(file_->write_at(offset, Bytes(data)))));
@@ -256,6 +256,45 @@ TEST_F(BackgroundEncoderTest, OverwrittenPartsOfCopiesAreFreedWithoutBulkStorage
   for (size_t offset = 0; offset < 30 * kRecordSize; offset += kRecordSize)
     write_range(offset, offset + kWriteSize);
   expect_raw_bytes(3.0 * (29 * kRecordSize + kWriteSize));
+}
+
+TEST_F(BackgroundEncoderTest, TruncatedPartsOfCopiesAreFreedWhileOneOfThreeNodesIsDown) {
+  start_cluster(make_options(3));
+  create_file("frame");
+  write_range(0, kFileSize, /*write_size=*/kFileSize);
+  cluster_->get_host(NodeId(2)).kill_process();
+  truncate_file(kFileSize / 10);
+  run_until_next("file.window_moved");
+  simulator_.run_for(2min);
+  const auto count_chunk_bytes = [&](uint32_t node) {
+    uint64_t byte_count = 0;
+    for (const auto& group : cluster_->get_node(NodeId(node)).get_statistics().chunk_groups)
+      byte_count += group.byte_count;
+    return byte_count;
+  };
+  for (const uint32_t node : {0, 1}) EXPECT_LT(count_chunk_bytes(node), kFileSize / 5);
+  // The absent node gets its copy when it returns.
+  cluster_->start_node(NodeId(2));
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  simulator_.run_for(2min);
+  EXPECT_EQ(count_chunk_bytes(2), count_chunk_bytes(0));
+  expect_intact_files();
+}
+
+TEST_F(BackgroundEncoderTest, RewriteWaitsForAFullNodeThatHasAReadableCopy) {
+  start_cluster(make_options(3));
+  create_file("frame");
+  write_range(0, kFileSize, /*write_size=*/kFileSize);
+  SimulatedDisk& disk = cluster_->get_host(NodeId(2)).get_data_disk();
+  ASSERT_TRUE(
+      is_ok(disk.open_file("filler", OpenMode::kCreateIfMissing).value()->set_size(1 << 30)));
+  disk.set_capacity(disk.get_used_bytes() / 11 * 12);
+  simulator_.run_for(5s);
+  truncate_file(kFileSize / 10);
+  simulator_.run_for(2min);
+  EXPECT_EQ(get_coverage_count("file.window_moved"), 0);
+  disk.set_capacity(SimulatedDisk::kDefaultCapacity);
+  run_until_next("file.window_moved");
 }
 
 TEST_F(BackgroundEncoderTest, StripesThatOverlapWithinOneCommitAreRewritten) {
@@ -573,6 +612,29 @@ TEST_F(BackgroundEncoderTest, BulkDataLeavesFlashInAClusterTooSmallToEncode) {
   EXPECT_EQ(sum_segment_bytes(DiskIndex(1)), 0);
   expect_raw_bytes(0);
   EXPECT_GT(sum_segment_bytes(DiskIndex(1)), 3 * kFileSize);
+}
+
+TEST_F(BackgroundEncoderTest, BulkDataStaysOnFlashWhileTheDataDisksAreNearlyFull) {
+  simulation::ClusterOptions options = make_encoding_options(3);
+  options.data_disk_count = 1;
+  start_cluster(options);
+  const auto set_capacities = [&](uint64_t capacity) {
+    for (NodeId node; node.value < 3; node = node.get_next()) {
+      SimulatedDisk& disk = cluster_->get_data_disk(node, 0);
+      ASSERT_TRUE(
+          is_ok(disk.open_file("filler", OpenMode::kCreateIfMissing).value()->set_size(800 << 20)));
+      disk.set_capacity(capacity);
+    }
+  };
+  simulator_.run_for(10s);
+  set_capacities(uint64_t{1} << 30);
+  simulator_.run_for(10s);
+  create_file("log");
+  write_range(0, kFileSize);
+  simulator_.run_for(30s);
+  EXPECT_EQ(sum_segment_bytes(DiskIndex(1)), 0);
+  set_capacities(uint64_t{2} << 30);
+  expect_raw_bytes(0);
 }
 
 }  // namespace
