@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "metadata/file/messages.h"
 #include "runtime/test_hooks.h"
 #include "topology/space_query.h"
 
@@ -24,6 +25,12 @@ constexpr Duration kCreditTimeout = 1s;
 // Removals continue, and new data gets its error, even after a step that needs many seconds of the
 // rate, or while the steps that never wait, such as NFS opens, exceed it.
 constexpr Duration kUncreditedRequestInterval = 100ms;
+// A refused request is sent again within this time.
+constexpr Duration kCopyRetryTimeout = 15s;
+// Small rewrites continue then too, with this part of the rate.
+constexpr uint64_t kRewriteShareDivisor = 2;
+// More than a kRewrite proposes, so the rest belongs to other steps.
+constexpr uint64_t kMaximumRewriteBytes = 4096;
 
 tl::unexpected<Error> make_rate_error(const WriteLimit& limit) {
   return make_error(ErrorCode::kUnavailable,
@@ -35,21 +42,64 @@ tl::unexpected<Error> make_rate_error(const WriteLimit& limit) {
 
 Status SpaceAdmission::admit_change(SpaceUse use, InodeId inode, uint64_t byte_count) {
   if (use == SpaceUse::kNewData) RETURN_IF_ERROR(check_available_bytes(byte_count));
+  if (router_.get_write_limit().is_unlimited()) return {};
+  const bool may_copy_rows = may_snapshot_have(inode);
+  RETURN_IF_ERROR(check_limit(use, may_copy_rows));
+  const bool has_large_row = use == SpaceUse::kLargeRewrite || use == SpaceUse::kGrowth;
+  return may_copy_rows && has_large_row ? check_copy_size(byte_count) : Status();
+}
+
+Task<Status> SpaceAdmission::admit_entry_change(SpaceUse use, InodeId inode) {
+  const ShardId shard = get_home_shard(inode);
+  if (!router_.get_write_limit().is_margin_exhausted || use >= SpaceUse::kGrowth ||
+      shard == leadership_.get_shard_id() || !may_snapshot_have(inode) ||
+      router_.get_map().feature_version < kFeatureVersion5) {
+    co_return admit_change(use, inode);
+  }
+  CO_ASSIGN_OR_RETURN(const bool may_copy_rows,
+                      co_await router_.call_leader(shard, file::MaySnapshotHaveRequest{inode}));
+  co_return check_limit(use, may_copy_rows);
+}
+
+Status SpaceAdmission::check_limit(SpaceUse use, bool may_copy_rows) {
   const WriteLimit& limit = router_.get_write_limit();
-  if (limit.is_unlimited()) return {};
   if (use == SpaceUse::kNewData
           ? limit.is_below_margin
-          : limit.is_margin_exhausted && (use == SpaceUse::kGrowth || may_snapshot_have(inode))) {
+          : limit.is_margin_exhausted && (use == SpaceUse::kGrowth || may_copy_rows)) {
     record_coverage("metadata.change_exceeds_margin");
     return make_error(
         has_shortage() ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
         "a metadata disk has space only for deletions, of snapshots before their files");
   }
   // The requests that have waited together run together.
-  if (use != SpaceUse::kRelease &&
-      compute_credit_delay(leadership_.get_proposed_bytes()) > kCreditBurst)
+  const bool has_share =
+      use == SpaceUse::kRelease ||
+      (use == SpaceUse::kRewrite && rewrite_share_time_ > get_loop().get_time() - kCreditTimeout);
+  if (!has_share && compute_credit_delay(leadership_.get_proposed_bytes()) > kCreditBurst)
     return make_rate_error(limit);
   return {};
+}
+
+Status SpaceAdmission::check_copy_size(uint64_t row_bytes) {
+  const uint64_t limit_bytes =
+      router_.get_write_limit().shard_bytes_per_second * kSpaceHorizonSeconds;
+  if (2 * row_bytes <= limit_bytes) return {};
+  record_coverage("metadata.copy_exceeds_share");
+  const TimePoint now = get_loop().get_time();
+  if (std::exchange(last_copy_refusal_time_, now) < now - kCopyRetryTimeout)
+    first_copy_refusal_time_ = now;
+  const bool is_lasting = is_copy_shortage_lasting();
+  // Only a full cluster refuses a change, and no change waits for ever.
+  if (is_lasting && !has_shortage()) return {};
+  return make_error(
+      is_lasting ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
+      "a snapshot needs a copy of {} bytes, but a metadata disk has {} bytes for each shard",
+      row_bytes, limit_bytes);
+}
+
+bool SpaceAdmission::is_copy_shortage_lasting() const {
+  return last_copy_refusal_time_ >= get_loop().get_time() - kCopyRetryTimeout &&
+         last_copy_refusal_time_ - first_copy_refusal_time_ >= kMarginExhaustionDelay;
 }
 
 bool SpaceAdmission::is_restricted() const {
@@ -58,7 +108,8 @@ bool SpaceAdmission::is_restricted() const {
 
 Task<Status> SpaceAdmission::wait_for_admission(SpaceUse largest_use) {
   const WriteLimit& limit = router_.get_write_limit();
-  if (!co_await wait_for_credit_until(get_loop().get_time() + kCreditTimeout)) {
+  if (!co_await wait_for_credit_until(get_loop().get_time() + kCreditTimeout) &&
+      !(largest_use == SpaceUse::kRewrite && try_take_rewrite_share())) {
     const bool is_release = largest_use == SpaceUse::kRelease;
     const bool is_refusal = largest_use == SpaceUse::kNewData && has_shortage();
     TimePoint& next_time =
@@ -70,7 +121,8 @@ Task<Status> SpaceAdmission::wait_for_admission(SpaceUse largest_use) {
   const bool may_need_margin =
       largest_use == SpaceUse::kGrowth || !snapshot_state_.snapshots.empty();
   const bool may_be_refused =
-      largest_use == SpaceUse::kNewData || (limit.is_margin_exhausted && may_need_margin);
+      largest_use == SpaceUse::kNewData ||
+      ((limit.is_margin_exhausted || is_copy_shortage_lasting()) && may_need_margin);
   if (may_be_refused && has_shortage()) co_await confirm_shortage();
   co_return Status();
 }
@@ -127,6 +179,18 @@ bool SpaceAdmission::may_snapshot_have(InodeId inode) const {
       return !snapshot.precedes_inode(inode);
   }
   return false;
+}
+
+bool SpaceAdmission::try_take_rewrite_share() {
+  const uint64_t proposed_bytes = leadership_.get_proposed_bytes();
+  const uint64_t used_bytes = std::min(proposed_bytes - rewrite_share_bytes_, kMaximumRewriteBytes);
+  const auto interval = std::chrono::ceil<Duration>(FractionalSeconds(
+      static_cast<double>(used_bytes * kRewriteShareDivisor) / static_cast<double>(update_rate())));
+  const TimePoint now = get_loop().get_time();
+  if (rewrite_share_time_ > now - std::max(interval, kUncreditedRequestInterval)) return false;
+  rewrite_share_time_ = now;
+  rewrite_share_bytes_ = proposed_bytes;
+  return true;
 }
 
 uint64_t SpaceAdmission::update_rate() {

@@ -15,8 +15,10 @@ namespace reelfs::metadata {
 enum class SpaceUse : uint8_t {
   // Removes a name or empties a file. The rows that a snapshot has move to its history.
   kRelease,
-  // Replaces rows by ones of about their size, or smaller. A snapshot keeps a copy of its rows.
+  // Replaces a few small rows by ones of about their size. A snapshot keeps a copy of its rows.
   kRewrite,
+  // The same for a row that may be large, such as inline data or extended attributes.
+  kLargeRewrite,
   // Enlarges rows, but adds no entry or data.
   kGrowth,
   // Adds entries or data.
@@ -31,10 +33,16 @@ class SpaceAdmission {
                  const snapshot::SnapshotState& snapshot_state)
       : router_(router), leadership_(leadership), snapshot_state_(snapshot_state) {}
 
-  // Decides on a change of `inode`, or of an entry for it. `byte_count` is the size of kNewData.
+  // Decides on a change of `inode`, or of an entry for it. `byte_count` is the size of kNewData,
+  // or of the large row that another change replaces.
   // Fails with kNoSpace only if the cluster is full, and with kUnavailable if space is about to
   // return or the leadership to move.
   Status admit_change(SpaceUse use, InodeId inode, uint64_t byte_count = 1);
+  // Like admit_change, for an inode of any shard. Only that shard knows which of its inodes are
+  // newer than the snapshots, so it is asked before a refusal.
+  Task<Status> admit_entry_change(SpaceUse use, InodeId inode);
+  // True for every inode of another shard while there is a snapshot.
+  [[nodiscard]] bool may_snapshot_have(InodeId inode) const;
 
   // False while nothing is restricted, so that wait_for_admission would return at once.
   [[nodiscard]] bool is_restricted() const;
@@ -48,7 +56,13 @@ class SpaceAdmission {
   [[nodiscard]] Status check_available_bytes(uint64_t byte_count = 1) const;
   [[nodiscard]] bool has_shortage() const;
   Task<> confirm_shortage();
-  [[nodiscard]] bool may_snapshot_have(InodeId inode) const;
+  Status check_limit(SpaceUse use, bool may_copy_rows);
+  // Fails unless a row and its copy for a snapshot fit this shard's part of the space, because all
+  // shards may take such a step at once. After kMarginExhaustionDelay of that, with kNoSpace.
+  Status check_copy_size(uint64_t row_bytes);
+  [[nodiscard]] bool is_copy_shortage_lasting() const;
+  // True if a kRewrite may run now, although the rate does not cover the earlier steps.
+  bool try_take_rewrite_share();
   // Returns this shard's bytes per second. Requires a limit.
   uint64_t update_rate();
   // Returns how long the rate needs to cover the first `proposed_bytes` of the leadership.
@@ -69,6 +83,12 @@ class SpaceAdmission {
   TimePoint activity_start_time_;
   TimePoint next_uncredited_release_time_ = TimePoint::min();
   TimePoint next_uncredited_refusal_time_ = TimePoint::min();
+  // The first and the last of the consecutive failures of check_copy_size.
+  TimePoint first_copy_refusal_time_;
+  TimePoint last_copy_refusal_time_ = TimePoint::min();
+  // The last success of try_take_rewrite_share, and the proposed bytes at that time.
+  TimePoint rewrite_share_time_ = TimePoint::min();
+  uint64_t rewrite_share_bytes_ = 0;
 };
 
 }  // namespace reelfs::metadata

@@ -30,8 +30,12 @@ std::optional<SpaceUse> get_largest_space_use(const Request& request) {
                                        ReplaceExpectedFileRequest>) {
     return request.entry.name.size() > request.source.name.size() ? SpaceUse::kGrowth
                                                                   : SpaceUse::kRewrite;
-  } else if constexpr (kIsRequestAmong<Request, PrepareRenameSourceRequest, SetAttributesRequest>) {
+  } else if constexpr (std::is_same_v<Request, PrepareRenameSourceRequest>) {
     return SpaceUse::kRewrite;
+  } else if constexpr (std::is_same_v<Request, SetAttributesRequest>) {
+    if (request.access_acl || request.default_acl || request.size.value_or(0) > 0)
+      return SpaceUse::kLargeRewrite;
+    if (!request.loss_mark) return SpaceUse::kRewrite;
   } else if constexpr (std::is_same_v<Request, SetLockRequest>) {
     if (request.lock.type != LockType::kUnlock) return SpaceUse::kRewrite;
   } else if constexpr (kIsRequestAmong<Request, RemoveRequest, RemoveExpectedDirectoryRequest,

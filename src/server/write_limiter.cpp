@@ -1,6 +1,7 @@
 #include "server/write_limiter.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "controller/capacity/target_table.h"
 
@@ -9,14 +10,14 @@ namespace {
 
 // A large disk takes file data above this much available space.
 constexpr uint64_t kUnlimitedAvailableBytes = uint64_t{4} << 30;
-// The rate would use the space above the margin in this time. That is twice the delay from a write,
-// through its write-back, a measurement and a report, to the new limit.
-constexpr uint64_t kSpaceHorizonSeconds = 8;
 // Deletions must continue below the margin, so this part of the usable space always counts.
 constexpr uint64_t kMarginUseDivisor = 32;
 constexpr uint64_t kMinimumShardBytesPerSecond = 4096;
-// A shorter shortage may be garbage. Changes use about a ninth of the margin in this time.
-constexpr Duration kMarginExhaustionDelay = 30s;
+// A voter leaves this long before its writes would reach the margin. That covers an unfinished move
+// of its shard, and leaves a usable rate if the cluster becomes full first.
+constexpr std::chrono::duration<double> kEvacuationTime = 30s;
+// The time constant of the mean rate of those writes.
+constexpr std::chrono::duration<double> kWriteRateWindow = 4s;
 constexpr Duration kClusterLimitLifetime = 15s;
 // The log of a full disk grows and shrinks by less than this part of LogOptions::low_space_bytes.
 constexpr uint64_t kRecoveryMarginDivisor = 8;
@@ -35,11 +36,19 @@ void WriteLimiter::record_replicas(std::span<const controller::ReplicaStatus> re
   }
 }
 
+void WriteLimiter::update_write_forecast(uint64_t written_bytes, TimePoint now) {
+  const uint64_t new_bytes = written_bytes - std::exchange(written_bytes_, written_bytes);
+  const Duration elapsed_time = now - std::exchange(sample_time_, now);
+  forecast_bytes_ = forecast_bytes_ * std::exp(-(elapsed_time / kWriteRateWindow)) +
+                    static_cast<double>(new_bytes) * (kEvacuationTime / kWriteRateWindow);
+}
+
 void WriteLimiter::record_space(const raft::SpaceMeasurement& space, TimePoint now) {
   // The output of a compaction fits without the reserve.
   const uint64_t margin_bytes = space.reserve_bytes + space.get_margin_bytes();
   if (space.usable_bytes >= margin_bytes) above_margin_time_ = now;
   recovery_margin_bytes_ = space.low_space_bytes / kRecoveryMarginDivisor;
+  update_write_forecast(space.written_bytes, now);
   own_limit_ = {};
   if (replicas_.empty() || space.usable_bytes >= space.reserve_bytes + kUnlimitedAvailableBytes)
     return;
@@ -53,9 +62,12 @@ void WriteLimiter::record_space(const raft::SpaceMeasurement& space, TimePoint n
   const size_t active_count = std::ranges::count_if(replicas_, [&](const auto& entry) {
     return now - entry.second.change_time < kShardActivityWindow;
   });
+  const bool is_margin_threatened =
+      space.usable_bytes < space.reserve_bytes + space.low_space_bytes &&
+      static_cast<double>(space.get_bytes_above_margin()) < forecast_bytes_;
   own_limit_ = {.shard_bytes_per_second = compute_rate(replicas_.size()),
                 .active_shard_bytes_per_second = compute_rate(active_count),
-                .is_below_margin = space.usable_bytes < margin_bytes,
+                .is_below_margin = space.usable_bytes < margin_bytes || is_margin_threatened,
                 .is_margin_exhausted = now - above_margin_time_ >= kMarginExhaustionDelay};
 }
 

@@ -16,7 +16,7 @@ namespace reelfs::server {
 // and reclamation before they take the space that those need.
 class WriteLimiter {
  public:
-  explicit WriteLimiter(TimePoint now) : above_margin_time_(now) {}
+  explicit WriteLimiter(TimePoint now) : sample_time_(now), above_margin_time_(now) {}
 
   // The node's shards share the rate.
   void record_replicas(std::span<const controller::ReplicaStatus> replicas, TimePoint now);
@@ -39,7 +39,13 @@ class WriteLimiter {
     TimePoint change_time;
   };
 
+  void update_write_forecast(uint64_t written_bytes, TimePoint now);
+
   std::map<ShardId, ReplicaActivity> replicas_;
+  // What the log is expected to write during an evacuation, and the sample that last updated it.
+  double forecast_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
+  TimePoint sample_time_;
   WriteLimit own_limit_;
   // When the disk last had its margin.
   TimePoint above_margin_time_;

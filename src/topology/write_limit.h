@@ -11,6 +11,11 @@ namespace reelfs {
 // A shard counts as active for this long after a change. Every node has a limit that counts it
 // within the same time.
 inline constexpr Duration kShardActivityWindow = 4s;
+// The rate would use the space above the margin in this time. That is twice the delay from a write,
+// through its write-back, a measurement and a report, to the new limit.
+inline constexpr uint64_t kSpaceHorizonSeconds = 8;
+// A shorter shortage may be garbage. Changes use about a ninth of the margin in this time.
+inline constexpr Duration kMarginExhaustionDelay = 30s;
 
 struct WriteLimit {
   static constexpr uint64_t kUnlimitedRate = UINT64_MAX;
@@ -20,9 +25,10 @@ struct WriteLimit {
   // Includes the shares of idle shards. For a shard that has been changing for
   // kShardActivityWindow.
   uint64_t active_shard_bytes_per_second = kUnlimitedRate;
-  // A disk has less than the margin that compactions and deletions need.
+  // A disk has less than the margin that compactions and deletions need, or is low on space and
+  // its writes are about to use that margin.
   bool is_below_margin = false;
-  // That has lasted for a time in which compaction and reclamation could have ended it.
+  // It has had less for a time in which compaction and reclamation could have ended that.
   bool is_margin_exhausted = false;
 
   [[nodiscard]] bool is_unlimited() const { return shard_bytes_per_second == kUnlimitedRate; }

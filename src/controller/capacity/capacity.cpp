@@ -1,6 +1,7 @@
 #include "controller/capacity/capacity.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <numeric>
 #include <set>
@@ -212,6 +213,33 @@ uint64_t find_bytes_of_degraded_group(const ClusterMap& map, const TargetTable& 
   return largest_bytes;
 }
 
+// True if a disk that is low on space has a voter that can be neither dropped nor moved. New data
+// would then use that disk's margin, however much space the other disks have together.
+bool has_immovable_voter(const ClusterMap& map, const TargetTable& targets) {
+  const auto must_leave = [&](NodeId node) {
+    const TargetStatus& status = targets.get_status({node, kMetadataDisk});
+    return status.is_full() && !status.evacuated_replicas.empty();
+  };
+  const auto is_immovable = [&](NodeId source, const ReplicaStatus& replica) {
+    const ShardInfo* shard = map.find_shard(replica.group.shard);
+    if (shard == nullptr || std::ranges::count(shard->replicas, source) == 0 ||
+        std::ranges::count_if(shard->replicas, std::not_fn(must_leave)) >= map.replica_count) {
+      return false;
+    }
+    return std::ranges::none_of(map.nodes, [&](const NodeInfo& node) {
+      const TargetStatus& status = targets.get_status({node.id, kMetadataDisk});
+      return status.state == NodeState::kActive &&
+             (!status.is_alive || status.writable_bytes > replica.byte_count) &&
+             std::ranges::count(shard->replicas, node.id) == 0;
+    });
+  };
+  return std::ranges::any_of(map.nodes, [&](const NodeInfo& node) {
+    return must_leave(node.id) &&
+           std::ranges::any_of(targets.get_status({node.id, kMetadataDisk}).evacuated_replicas,
+                               std::bind_front(is_immovable, node.id));
+  });
+}
+
 // Returns the limit at which the space of a full node lasts until its voters are moved or dropped.
 // It refuses no change. The node's own rates apply below its margin, where dropping begins. They
 // end when it is out of space, so that a disk that another program has filled stalls nothing.
@@ -274,6 +302,7 @@ ClusterCapacity compute_capacity(const ClusterMap& map, const TargetTable& targe
         std::max({capacity.total_bytes, degraded_bytes,
                   find_bytes_without_incomplete_rack(map, targets, &TargetStatus::total_bytes)});
   }
+  if (has_immovable_voter(map, targets)) capacity.available_bytes = 0;
   // The number of a domain is the id of its first node.
   for (const uint32_t domain : available.list_limiting_domains()) {
     const std::string& name = map.nodes[domain].failure_domain;

@@ -24,6 +24,7 @@ void copy_reported_values(const NodeInfo& node, const NodeStatus& status,
   copy_garbage_bytes(status.disk_usage, metadata_disk);
   metadata_disk.chunk_groups = status.chunk_groups;
   metadata_disk.file_system_id = status.file_system_id;
+  if (status.is_low_on_space) metadata_disk.evacuated_replicas = status.replicas;
   for (TargetStatus& target : targets.subspan(1)) {
     const DataDiskStatus* disk =
         status.find_data_disk(node.data_disks[target.target.disk.value - 1].id);

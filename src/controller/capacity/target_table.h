@@ -34,6 +34,8 @@ struct TargetStatus {
   uint64_t reclaimable_bytes = 0;
   std::span<const ChunkGroupSize> chunk_groups;
   uint64_t file_system_id = 0;
+  // For a metadata disk that is low on space, the replicas that must leave it.
+  std::span<const ReplicaStatus> evacuated_replicas;
 
   // Returns the bytes that it stores for one member of a group. See chunk::get_stored_group.
   [[nodiscard]] uint64_t get_group_size(ChunkGroupId stored_group) const;

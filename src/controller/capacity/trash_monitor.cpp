@@ -46,7 +46,8 @@ void TrashMonitor::update_pressure(const ClusterMap& map, const TargetTable& tar
   const bool has_all_sizes = std::ranges::all_of(map.shards, [&](const ShardInfo& shard) {
     return shard.is_abandoned || observation.find_leader(shard.id) != nullptr;
   });
-  if (trash_bytes > 0) {
+  // Less would not make a full disk writable.
+  if (trash_bytes >= kMinimumWritableBytes) {
     pressure_.remaining_reclamation_time = kTrashReclamationTimeout;
     pressure_.returning_bytes = trash_bytes;
   } else if (pressure_.remaining_reclamation_time == Duration()) {

@@ -114,10 +114,12 @@ Task<Result<rpc::Empty>> set_extended_attribute(ShardLeader& leader,
     ASSIGN_OR_RETURN(InodeRow row, load_inode(view, request.inode));
     RETURN_IF_ERROR(check_attribute_write(request.credentials, row));
     ExtendedAttributeMap attributes = load_attribute_map(view, request.inode, row);
+    const size_t old_bytes = compute_attribute_sizes(attributes).total_bytes;
     RETURN_IF_ERROR(change_attribute(attributes, request));
-    RETURN_IF_ERROR(leader.get_space().admit_change(
-        request.mode == ExtendedAttributeMode::kRemove ? SpaceUse::kRewrite : SpaceUse::kNewData,
-        request.inode));
+    RETURN_IF_ERROR(
+        request.mode == ExtendedAttributeMode::kRemove
+            ? leader.get_space().admit_change(SpaceUse::kLargeRewrite, request.inode, old_bytes)
+            : leader.get_space().admit_change(SpaceUse::kNewData, request.inode));
     if (attributes.empty()) {
       view.erase_row(make_extended_attributes_key(request.inode));
     } else {

@@ -28,7 +28,8 @@ SpaceUse get_space_use(const SetAttributesRequest& request, const InodeRow& row)
       (request.default_acl && request.default_acl->size() > permissions.acls.default_acl.size())) {
     return SpaceUse::kGrowth;
   }
-  return request.size == 0 ? SpaceUse::kRelease : SpaceUse::kRewrite;
+  if (!request.size) return SpaceUse::kRewrite;
+  return *request.size == 0 ? SpaceUse::kRelease : SpaceUse::kLargeRewrite;
 }
 
 Task<Result<Attributes>> set_attributes(ShardLeader& leader, SetAttributesRequest request) {
@@ -36,14 +37,15 @@ Task<Result<Attributes>> set_attributes(ShardLeader& leader, SetAttributesReques
       leader, request.id, request.inode,
       [&](storage::View& /*view*/, InodeRow& row, ContentEditor& editor) -> Result<Attributes> {
         const SpaceUse space_use = get_space_use(request, row);
+        // A refused mark would let a rename publish the file, so it needs no admission.
         if (request.loss_mark) {
-          RETURN_IF_ERROR(leader.get_space().admit_change(SpaceUse::kRewrite, request.inode));
           RETURN_IF_ERROR(apply_loss_mark(request, *request.loss_mark, row));
           return make_attributes(request.inode, row);
         }
         const ChangeContext context = leader.make_change_context();
         RETURN_IF_ERROR(apply_attribute_changes(request, context, row));
-        RETURN_IF_ERROR(leader.get_space().admit_change(space_use, request.inode));
+        RETURN_IF_ERROR(leader.get_space().admit_change(space_use, request.inode,
+                                                        request.size ? row.inline_size : 0));
         if (request.size) {
           RETURN_IF_ERROR(editor.set_size(*request.size));
           record_truncation(*request.size, context, row);

@@ -165,7 +165,8 @@ Task<Result<Attributes>> allocate_range(ShardLeader& leader, AllocateRequest req
           const bool needs_compaction = would_exceed_extent_limit(
               ContentReader(view, request.inode, row), range, leader.get_options().files);
           RETURN_IF_ERROR(leader.get_space().admit_change(
-              needs_compaction ? SpaceUse::kNewData : SpaceUse::kGrowth, request.inode));
+              needs_compaction ? SpaceUse::kNewData : SpaceUse::kGrowth, request.inode,
+              needs_compaction ? 1 : row.inline_size));
           RETURN_IF_ERROR(editor.erase_range(range));
         } else {
           RETURN_IF_ERROR(leader.get_space().admit_change(SpaceUse::kNewData, request.inode,

@@ -25,6 +25,10 @@ Task<Result<WriteEpoch>> serve_write_epoch(ShardLeader& leader, GetWriteEpochReq
   return get_write_epoch(leader, request);
 }
 
+Task<Result<bool>> check_snapshots(ShardLeader& leader, MaySnapshotHaveRequest request) {
+  co_return leader.get_space().may_snapshot_have(request.inode);
+}
+
 }  // namespace
 
 void register_handlers(MetadataService& service) {
@@ -32,6 +36,7 @@ void register_handlers(MetadataService& service) {
   service.register_handler(&commit_write);
   service.register_handler(&serve_write_epoch);
   service.register_handler(&allocate_range);
+  service.register_handler(&check_snapshots);
   service.register_handler(&seek_offset);
   service.register_handler(&read_symlink);
   service.register_handler(&find_unreferenced_chunks, PeerRole::kAdministrator);

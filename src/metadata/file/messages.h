@@ -50,6 +50,14 @@ struct CommitWriteRequest {
   std::vector<Extent> uploaded_extents;
 };
 
+// See SpaceAdmission::may_snapshot_have. For the inode's shard, from feature version 5.
+struct MaySnapshotHaveRequest {
+  static constexpr MethodId kMethod{448};
+  using Response = bool;
+
+  InodeId inode;
+};
+
 // The answer is a hint; any epoch is safe to write with.
 struct GetWriteEpochRequest {
   static constexpr MethodId kMethod{442};

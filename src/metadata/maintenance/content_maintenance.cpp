@@ -121,7 +121,8 @@ Task<Result<bool>> ContentMaintenance::trim_inline_row(InodeId inode) {
   const auto trim_row = [&](storage::View& view) -> Result<bool> {
     Result<InodeRow> row = load_inode(view, inode);
     if (!row || !row->has_truncated_inline_row) return true;
-    if (!leader_.get_space().admit_change(SpaceUse::kRewrite, inode)) return false;
+    if (!leader_.get_space().admit_change(SpaceUse::kLargeRewrite, inode, row->inline_size))
+      return false;
     EditOutcome outcome;
     ContentEditor(view, inode, *row, leader_.get_options().files, outcome).trim_inline_row();
     view.put_row(make_inode_key(inode), *row);

@@ -17,8 +17,8 @@ Task<Result<rpc::Empty>> plan_remove(Planner& planner, const RemoveRequest& requ
     co_return make_error(ErrorCode::kNotDirectory);
   CO_RETURN_IF_ERROR(
       co_await plan_link_removal(planner, request.credentials, entry, request.id.session));
-  CO_RETURN_IF_ERROR(
-      planner.get_leader().get_space().admit_change(SpaceUse::kRelease, target->inode));
+  CO_RETURN_IF_ERROR(co_await planner.get_leader().get_space().admit_entry_change(
+      SpaceUse::kRelease, target->inode));
   planner.set_entry(entry, std::nullopt);
   co_return rpc::Empty();
 }

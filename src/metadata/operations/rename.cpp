@@ -99,11 +99,11 @@ Task<Result<rpc::Empty>> plan_rename(Planner& planner, const RenameRequest& requ
   if (replaced) CO_RETURN_IF_ERROR(co_await planner.check_no_loss_mark(*moved));
   SpaceAdmission& space = planner.get_leader().get_space();
   const bool is_name_longer = !replaced && destination.name.name.size() > source.name.name.size();
-  CO_RETURN_IF_ERROR(
-      space.admit_change(is_name_longer ? SpaceUse::kGrowth : SpaceUse::kRewrite, moved->inode));
+  CO_RETURN_IF_ERROR(co_await space.admit_entry_change(
+      is_name_longer ? SpaceUse::kGrowth : SpaceUse::kRewrite, moved->inode));
   if (replaced) {
-    CO_RETURN_IF_ERROR(
-        space.admit_change(is_exchange ? SpaceUse::kRewrite : SpaceUse::kRelease, replaced->inode));
+    CO_RETURN_IF_ERROR(co_await space.admit_entry_change(
+        is_exchange ? SpaceUse::kRewrite : SpaceUse::kRelease, replaced->inode));
   }
 
   CO_RETURN_IF_ERROR(

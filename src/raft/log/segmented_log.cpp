@@ -237,6 +237,7 @@ bool SegmentedLog::collect_batch() {
     batch_completions_.push_back(std::move(submission.completion));
     submissions_.pop_front();
   }
+  reserve_.record_written_bytes(byte_count);
   is_writer_scheduled_ = !batch_completions_.empty();
   return is_writer_scheduled_;
 }

@@ -17,6 +17,8 @@ struct SpaceMeasurement {
   uint64_t reserve_bytes = 0;
   // LogOptions::low_space_bytes, or the part of a small disk.
   uint64_t low_space_bytes = 0;
+  // The size of all writes of the log since it was opened.
+  uint64_t written_bytes = 0;
 
   // See SpaceReserve::is_out_of_space.
   [[nodiscard]] uint64_t get_out_of_space_bytes() const { return low_space_bytes / 4; }
@@ -37,13 +39,14 @@ class SpaceReserve {
   Status update_reserve();
   // Releases a part of the reserve, so that another writer on the disk cannot take all of it.
   void release_space();
+  void record_written_bytes(uint64_t byte_count) { written_bytes_ += byte_count; }
   [[nodiscard]] bool is_low_on_space() const { return is_low_.load(std::memory_order_relaxed); }
   // True if little more than the reserve is left, so that writes may soon block.
   [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
   // How much can be written until the disk is low on space.
   [[nodiscard]] uint64_t get_surplus_bytes() const { return surplus_bytes_; }
   [[nodiscard]] SpaceMeasurement get_measurement() const {
-    return {usable_bytes_, full_size_, low_space_bytes_};
+    return {usable_bytes_, full_size_, low_space_bytes_, written_bytes_};
   }
 
  private:
@@ -57,6 +60,7 @@ class SpaceReserve {
   std::atomic<uint64_t> usable_bytes_ = UINT64_MAX;
   std::atomic<uint64_t> full_size_ = 0;
   std::atomic<uint64_t> low_space_bytes_ = 0;
+  std::atomic<uint64_t> written_bytes_ = 0;
   std::mutex mutex_;
   std::shared_ptr<File> file_;
   uint64_t size_ = 0;

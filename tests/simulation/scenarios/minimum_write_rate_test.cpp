@@ -2,6 +2,7 @@
 // The disks are resized, which makes these states independent of the order of messages.
 #include <gtest/gtest-spi.h>
 
+#include "admin/snapshots.h"
 #include "support/cluster_test.h"
 
 namespace reelfs::simulation {
@@ -61,14 +62,21 @@ TEST_F(MinimumWriteRateTest, NewDataGetsItsErrorWhileALargeStepHasUsedTheCredit)
 }
 
 // The random seeds allow 10 s for a call.
-TEST_F(MinimumWriteRateTest, KnownIssueChangesContinueBesideOneFullDisk) {
+TEST_F(MinimumWriteRateTest, ChangesContinueBesideOneFullDisk) {
   leave_available_bytes(500 << 10);
   ASSERT_TRUE(is_ok(run_client(rewrite_rows(1))));
   const auto change =
       start_on_loop(client_->process.get_main_loop(),
                     session_->set_attributes({.inode = inodes_.front(), .mode = 0600}));
-  const bool is_change_finished = simulator_.run_until([&] { return change.is_ready(); }, 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_change_finished), "is_change_finished");
+  ASSERT_TRUE(simulator_.run_until([&] { return change.is_ready(); }, 10s));
+  EXPECT_TRUE(is_ok(simulator_.run_task(change.get_value())));
+}
+
+TEST_F(MinimumWriteRateTest, LargeCopyForASnapshotLeavesTheMargin) {
+  ASSERT_TRUE(is_ok(
+      simulator_.run_task(admin::create_snapshot(cluster_->get_admin_connection(), "daily"))));
+  leave_available_bytes(2 << 20);
+  EXPECT_TRUE(has_error(run_client(rewrite_rows(1)), ErrorCode::kNoSpace));
 }
 
 // The random seeds allow about one second for each such row.

@@ -225,6 +225,21 @@ TEST_F(TrashTest, FullClusterReportsEnospcOnceTheTrashIsEmpty) {
   EXPECT_TRUE(list_trash_rows().empty());
 }
 
+TEST_F(TrashTest, TrashThatCannotEndTheShortageDoesNotDelayEnospc) {
+  set_disk_capacities(kSmallDiskBytes);
+  remove_outer_tree();
+  // A new controller does not know the size of the trash yet.
+  simulator_.run_for(40s);
+  Result<InodeId> file = file_;
+  Duration start_time{};
+  for (int index = 0; file; ++index) {
+    start_time = simulator_.get_time();
+    file = run_client(publish_file(fmt::format("/new{}", index), kMebibyte));
+  }
+  EXPECT_TRUE(has_error(file, ErrorCode::kNoSpace)) << describe_error(file.error());
+  EXPECT_LT(simulator_.get_time() - start_time, 10s);
+}
+
 TEST_F(TrashTest, TransientShortageExpiresNothing) {
   set_disk_capacities(kSmallDiskBytes);
   const uint64_t file_count = fill_trash();

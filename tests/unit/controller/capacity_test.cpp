@@ -95,5 +95,17 @@ TEST_F(CapacityTest, FiveCopiesFitUnequalMachines) {
   EXPECT_EQ(get_capacity().available_bytes, 2 * kTerabyte);
 }
 
+TEST_F(CapacityTest, FullVoterThatCanNeitherMoveNorBeDroppedFillsTheCluster) {
+  add_nodes("", {0, 2, 2, 2, 2});
+  map_.shards = {{.id = ShardId(0), .replicas = {NodeId(0), NodeId(1), NodeId(2)}}};
+  statuses_[0].is_low_on_space = true;
+  statuses_[0].replicas = {{.group = {.shard = ShardId(0)}, .byte_count = kTerabyte}};
+  EXPECT_GT(get_capacity().available_bytes, 0);
+  statuses_[0].replicas[0].byte_count = 3 * kTerabyte;
+  EXPECT_EQ(get_capacity().available_bytes, 0);
+  map_.shards[0].replicas.emplace_back(3);
+  EXPECT_GT(get_capacity().available_bytes, 0);
+}
+
 }  // namespace
 }  // namespace reelfs::controller

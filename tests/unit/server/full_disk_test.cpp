@@ -299,6 +299,45 @@ TEST_F(FullClusterSnapshotTest, RemovalWithoutAMarginSucceedsRightAfterTheSnapsh
   EXPECT_EQ(count_rows(contents_), 0);
 }
 
+TEST_F(FullClusterSnapshotTest, NewerFilesOfOtherShardsAreRemovedWithoutAMargin) {
+  for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
+  std::vector<EntryName> entries;
+  size_t remote_count = 0;
+  for (int index = 0; index < 8; ++index) {
+    const std::string name = std::to_string(index);
+    const InodeId directory =
+        run_client(session_->create_directory({}, {kRootInode, name})).value().inode;
+    if (get_home_shard(directory) != kRootShard) ++remote_count;
+    const InodeId inode = run_client(publish_file(fmt::format("/{}/new", index), 100)).value();
+    const EntryName link{kRootInode, "link-" + name};
+    ASSERT_TRUE(is_ok(run_client(session_->link_inode({}, inode, link))));
+    entries.insert(entries.end(), {link, {directory, "new"}, {kRootInode, name}});
+    ASSERT_TRUE(is_ok(run_client(session_->link_inode({}, inode_, {directory, "old"}))));
+    if (index > 0) ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {directory, "old"}))));
+  }
+  ASSERT_GT(remote_count, 0);
+  remove_margins_for(35s);
+  EXPECT_TRUE(has_error(run_client(session_->remove_entry({}, {entries[1].directory, "old"})),
+                        ErrorCode::kNoSpace));
+  for (const EntryName& entry : std::span(entries).subspan(3)) {
+    const bool is_directory = entry.name.size() == 1;
+    EXPECT_TRUE(is_ok(run_client(session_->remove_entry(
+        {}, entry, is_directory ? RemoveKind::kDirectory : RemoveKind::kFile))))
+        << entry.name;
+  }
+}
+
+TEST_F(FullClusterSnapshotTest, LossMarkNeedsNoMargin) {
+  remove_margins_for(35s);
+  EXPECT_TRUE(is_ok(run_client(session_->call(
+      SetAttributesRequest{.inode = inode_, .loss_mark = LossMark{{0, 1}, UINT64_MAX}}))));
+  for (const uint32_t node : {0, 1, 2}) get_disk(node).set_capacity(kLargeCapacity);
+  ASSERT_TRUE(is_ok(run_client(publish_file("/finished", 1))));
+  EXPECT_TRUE(has_error(
+      run_client(session_->rename_entry({}, {kRootInode, "frame"}, {kRootInode, "finished"})),
+      ErrorCode::kIoError));
+}
+
 TEST_F(FullClusterSnapshotTest, TruncationFreesChunksAtOnceAndContentWithTheSnapshot) {
   ASSERT_NO_FATAL_FAILURE(expect_truncation_frees_chunks());
   EXPECT_EQ(count_rows(contents_), 0);

@@ -16,5 +16,25 @@ TEST(WriteLimiterTest, FullDiskReportsNoSpaceUntilItHasTheRecoveryMargin) {
   EXPECT_EQ(limiter.update_reported_bytes(5 * kMebibyte), 5 * kMebibyte);
 }
 
+TEST(WriteLimiterTest, DiskThatIsLowOnSpaceReportsItsMarginBeforeWritesReachIt) {
+  constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+  const auto is_below_margin = [&](uint64_t usable_mib, uint64_t mib_per_second) {
+    WriteLimiter limiter{TimePoint()};
+    limiter.record_replicas(std::vector<controller::ReplicaStatus>(1), TimePoint());
+    for (uint64_t second = 1; second <= 60; ++second) {
+      limiter.record_space({.usable_bytes = usable_mib * kMebibyte,
+                            .low_space_bytes = 1024 * kMebibyte,
+                            .written_bytes = second * mib_per_second * kMebibyte},
+                           TimePoint() + std::chrono::seconds(second));
+    }
+    EXPECT_FALSE(limiter.get_own_limit().is_margin_exhausted);
+    return limiter.get_own_limit().is_below_margin;
+  };
+  EXPECT_TRUE(is_below_margin(1000, 20));
+  EXPECT_FALSE(is_below_margin(1000, 10));
+  EXPECT_FALSE(is_below_margin(520, 0));
+  EXPECT_FALSE(is_below_margin(1100, 100));
+}
+
 }  // namespace
 }  // namespace reelfs::server
