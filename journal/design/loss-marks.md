@@ -31,7 +31,27 @@ A failing `close` waits for one more commit, and so for the file's shard. A row 
 A mark can be false: the write may have committed before its session ended, or another client may have repeated it without a truncation before the mark arrived.
 One range covers all losses of a file. Such a file replaces another only after that range has been written again; removing the destination first always works.
 
-No mark is stored if the daemon dies, if the export still refuses the writer's changes at its last `close`, or before feature version 5.
+No mark is stored if the export still refuses the writer's changes at its last `close`, or before feature version 5.
 
 The first full run failed in the soak test, whose model let a file with a failed write replace another. The model now accepts `EIO` for exactly those files, and then checks that both files are unchanged.
 It does not require the refusal, because a full cluster can refuse the mark itself, which needs the space of a rewrite (by reading).
+
+## The marks of a dead daemon
+
+The servers do not know which files a session has open for writing: an open token is a signature, and a session reports only the inodes that it holds, in rounds.
+A session also ends a minute after its daemon, and the publisher renames at once. So the marks come from the writer's machine.
+
+Before a buffered write returns, the daemon records the file and the range in the memory that it shares with its [supervisor](../bugs/mount-names/change-after-daemon-death.md).
+The entry ends when the buffer is empty, before `close` or `fsync` returns. A pending mark has an entry too. After the daemon's death, the process that sends the fences then stores the marks, in a new session.
+The writers' `close` and exit wait for that. No write, `close` or rename has a further request.
+
+| Question | Chosen | Rejected, by reasoning |
+|---|---|---|
+| The table's 65,536 entries are in use | The write commits before it returns. | Omitting the mark |
+| The right to mark | The writer's user, and one of its groups that may write | The open token, which is valid only in its session. All groups, which have no fixed size. |
+| The order | Fences first | Together: a late write would shorten the mark, although a later write of those bytes is lost. |
+| When the entry ends | In the step that empties the buffer | In the task of the write-back, which runs after the reply to `close`. A complete file could then be marked. |
+
+An entry covers all writes since the buffer was last empty, so it can include committed bytes.
+No mark is stored if the supervisor dies too, after `umount -f`, after 5 minutes without the shard, or for a store to a mapping that the kernel had not written back.
+A mark that was pending during a restart of the daemon has no entry in its successor.

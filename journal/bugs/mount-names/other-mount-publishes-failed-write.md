@@ -12,4 +12,4 @@
 
 **Cost.** Two fields of the inode row, a field of `SetAttributesRequest` and a check, all of feature version 5. A failing `close` waits for one commit.
 
-**Still open.** A daemon that dies stores no mark, and its writers get `ENOTCONN` only from `close`. `KnownIssueNoFrameIsReplacedWithTheFileOfADeadDaemon` is an expected failure.
+[A daemon that dies](dead-daemon-stores-no-mark.md) was fixed later.

@@ -82,6 +82,7 @@ Task<Status> OpenFile::buffer_write(uint64_t offset, Bytes data) {
                          data.get_view().substr(position, kMaximumTransferSize));
     if (buffer.is_full()) co_await buffer.wait_for_capacity();
   }
+  if (inode_->has_unregistered_write()) co_await buffer.flush_segments();
   co_return Status();
 }
 

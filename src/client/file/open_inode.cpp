@@ -9,6 +9,7 @@ namespace reelfs::client {
 OpenInode::OpenInode(Session& session, InodeId inode)
     : session_(session),
       inode_(inode),
+      buffered_mark_(session.get_client()),
       write_buffer_(session.get_client().get_write_budget(),
                     session.get_client().get_upload_window(), *this) {
   session_.open_inodes_.emplace(inode_, this);
@@ -18,6 +19,7 @@ OpenInode::~OpenInode() { session_.open_inodes_.erase(inode_); }
 
 void OpenInode::buffer_write(const std::shared_ptr<const FileAuthority>& authority, uint64_t offset,
                              std::string_view data) {
+  buffered_mark_.add_range({offset, offset + data.size()}, attributes_, authority->credentials);
   write_buffer_.add_write(authority, offset, data);
   if (!std::exchange(has_write_back_task_, true)) {
     spawn_session_task(write_back_periodically(shared_from_this()));
@@ -87,8 +89,8 @@ void OpenInode::record_lost_range(LostRange range, const FileAuthority& authorit
 }
 
 void OpenInode::add_pending_mark(LostRange range, const FileAuthority& authority) {
-  session_.get_lost_writes().get_pending_marks().add_mark(
-      inode_, {range, attributes_.change_counter}, authority);
+  session_.get_lost_writes().get_pending_marks().add_mark(session_.get_client(), attributes_, range,
+                                                          authority);
 }
 
 // After an error the mark stays pending, and a mount sends it again when the file is closed.

@@ -5,6 +5,7 @@
 
 #include "client/file/change_history.h"
 #include "client/file/inode_locks.h"
+#include "client/file/mark_table.h"
 #include "client/file/read_cache.h"
 #include "client/file/write_buffer.h"
 #include "protocol/inode_operations.h"
@@ -35,6 +36,9 @@ class OpenInode final : public std::enable_shared_from_this<OpenInode>, public W
   void record_lost_write(ErrorCode code) override;
   void record_lost_range(LostRange range, const FileAuthority& authority) override;
   Task<> store_loss_mark() override;
+  void handle_empty_buffer() override { buffered_mark_.remove_entry(); }
+  // True if the death of this process would lose a buffered write without a mark.
+  [[nodiscard]] bool has_unregistered_write() const { return buffered_mark_.has_omitted_range(); }
   void add_pending_mark(LostRange range, const FileAuthority& authority);
   [[nodiscard]] uint64_t get_committed_size() const override { return attributes_.size; }
   // The task is cancelled when the session is destroyed.
@@ -93,6 +97,8 @@ class OpenInode final : public std::enable_shared_from_this<OpenInode>, public W
   std::shared_ptr<TimeChange> next_time_change_;
   std::optional<decltype(Attributes::change_counter)> attribute_free_counter_;
   InodeLocks locks_{*this};
+  // Covers all writes since write_buffer_ was last empty.
+  MarkRegistration buffered_mark_;
   WriteBuffer write_buffer_;
 };
 

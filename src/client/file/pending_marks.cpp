@@ -7,12 +7,15 @@
 
 namespace reelfs::client {
 
-void PendingMarks::add_mark(InodeId inode, LossMark mark, const FileAuthority& authority) {
-  if (mark.range.is_empty()) return;
-  PendingMark& pending = marks_[inode];
-  pending.mark.range.add_range(mark.range);
-  pending.mark.change_counter = std::max(pending.mark.change_counter, mark.change_counter);
+void PendingMarks::add_mark(Client& client, const Attributes& file, LostRange range,
+                            const FileAuthority& authority) {
+  if (range.is_empty()) return;
+  PendingMark& pending = marks_[file.inode];
+  pending.mark.range.add_range(range);
+  pending.mark.change_counter = std::max(pending.mark.change_counter, file.change_counter);
   pending.authority = authority;
+  registrations_.try_emplace(file.inode, client)
+      .first->second.add_range(pending.mark.range, file, authority.credentials);
 }
 
 Task<Status> PendingMarks::store_mark(Session& session, InodeId inode) {

@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "client/file/file_authority.h"
+#include "client/file/mark_table.h"
 #include "protocol/lost_range.h"
 #include "runtime/task.h"
 #include "runtime/wait_list.h"
@@ -18,8 +19,13 @@ class Session;
 // their files. Any session of the client can store them.
 class PendingMarks {
  public:
-  void add_mark(InodeId inode, LossMark mark, const FileAuthority& authority);
-  void discard_mark(InodeId inode) { marks_.erase(inode); }
+  // `file` has the newest attributes that the writer knew.
+  void add_mark(Client& client, const Attributes& file, LostRange range,
+                const FileAuthority& authority);
+  void discard_mark(InodeId inode) {
+    marks_.erase(inode);
+    registrations_.erase(inode);
+  }
   // Succeeds once the inode has no pending mark. After an error the mark stays.
   Task<Status> store_mark(Session& session, InodeId inode);
 
@@ -37,6 +43,7 @@ class PendingMarks {
   static Task<Status> send_mark(Session& session, InodeId inode, PendingMark pending);
 
   std::map<InodeId, PendingMark> marks_;
+  std::map<InodeId, MarkRegistration> registrations_;
   // A second copy could arrive after the range has been written again.
   std::set<InodeId> sending_inodes_;
   WaitList reply_waiters_;

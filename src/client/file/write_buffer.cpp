@@ -374,6 +374,7 @@ void WriteBuffer::update_reservations() {
 void WriteBuffer::handle_progress() {
   remove_discarded_segments();
   update_reservations();
+  if (is_empty()) sender_.handle_empty_buffer();
   progress_waiters_.notify_all();
   if (is_empty()) empty_waiters_.notify_all();
   start_requests();

@@ -29,6 +29,8 @@ class WriteSender {
   // The first adds to the file's pending LossMark, and the second tries to store that.
   virtual void record_lost_range(LostRange range, const FileAuthority& authority) = 0;
   virtual Task<> store_loss_mark() = 0;
+  // Precedes the return of every flush that the last write has delayed.
+  virtual void handle_empty_buffer() {}
   // The newest size of the file that the session has seen on the shard.
   [[nodiscard]] virtual uint64_t get_committed_size() const = 0;
 };

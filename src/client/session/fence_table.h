@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "client/file/mark_table.h"
 #include "protocol/conditional_operations.h"
 #include "protocol/lock_operations.h"
 
@@ -14,8 +15,9 @@ namespace reelfs::client {
 // See CancelledMutations.
 using FenceRequest = std::variant<RemoveExpectedDirectoryRequest, SetLockRequest>;
 
-// The fences of a client's mutations whose outcome is unknown. It has no pointers, so that another
-// process can map it, and send them after the client has died.
+// The fences of a client's mutations whose outcome is unknown, and the marks of its uncommitted
+// writes. It has no pointers, so that another process can map it, and send them after the client
+// has died.
 class FenceTable {
  public:
   // Replaces the fence of the slot's previous mutation.
@@ -23,9 +25,11 @@ class FenceTable {
   void remove_fence(const RequestId& id);
 
   [[nodiscard]] bool is_empty() const {
-    return std::ranges::all_of(entries_, [](const Entry& entry) { return entry.size == 0; });
+    return marks_.is_empty() &&
+           std::ranges::all_of(entries_, [](const Entry& entry) { return entry.size == 0; });
   }
   [[nodiscard]] Result<std::vector<FenceRequest>> list_fences() const;
+  [[nodiscard]] MarkTable& get_marks() { return marks_; }
 
  private:
   static constexpr size_t kEntryCapacity = kMaximumNameLength + 200;
@@ -39,6 +43,7 @@ class FenceTable {
   };
 
   std::array<Entry, kMaximumSlotCount> entries_;
+  MarkTable marks_;
 };
 
 }  // namespace reelfs::client

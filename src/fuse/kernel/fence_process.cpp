@@ -57,7 +57,8 @@ Status FenceProcess::prepare_process(const MountOptions& options) {
     return make_system_error("create", "the table of fences");
   void* const address = map_fence_table(get_descriptor());
   if (address == MAP_FAILED) return make_system_error("map", "the table of fences");
-  table_ = std::construct_at(static_cast<client::FenceTable*>(address));
+  // Value initialization would touch every page.
+  table_ = new (address) client::FenceTable;
   arguments_ = {"reelfs", "mount", "--config", options.command.config_path, options.mount_point};
   if (const std::string& address = options.client.preferred_address; !address.empty())
     arguments_.push_back("--server=" + address);
@@ -110,15 +111,20 @@ std::optional<int> find_inherited_fence_table() {
 
 Status send_inherited_fences(int table_descriptor, const MountOptions& options,
                              const ProcessFactory& create_process) {
-  const void* const address = map_fence_table(table_descriptor);
+  void* const address = map_fence_table(table_descriptor);
   if (address == MAP_FAILED) return make_system_error("map", "the table of fences");
-  ASSIGN_OR_RETURN(auto requests, static_cast<const client::FenceTable*>(address)->list_fences());
+  client::FenceTable& table = *static_cast<client::FenceTable*>(address);
+  ASSIGN_OR_RETURN(auto requests, table.list_fences());
   ASSIGN_OR_RETURN(const std::unique_ptr<RealProcess> process, create_process());
   EventLoop& loop = process->create_loop("fence");
   auto client = run_on_loop(loop, [&] {
     return std::make_unique<client::Client>(process->get_network(), options.client);
   });
   Status status = run_task_on_loop(loop, client::send_fence_requests(*client, std::move(requests)));
+  // A write that applied after its mark would shorten that.
+  if (status)
+    status = run_task_on_loop(
+        loop, client::store_mark_records(*client, table.get_marks().list_records()));
   run_on_loop(loop, [&] { client.reset(); });
   process->stop_threads();
   return status;

@@ -1,6 +1,7 @@
 // A node can hold a change of a dead daemon for any time, and then apply it over later work. So the
 // daemon keeps the fences of its unanswered changes in shared memory. If any is left at its death,
 // the supervisor runs this program again to send them, and aborts the connection only afterwards.
+// The loss marks of its uncommitted writes are stored in the same way.
 //
 // See journal/bugs/mount-names/change-after-daemon-death.md.
 #pragma once
@@ -45,7 +46,7 @@ class FenceProcess {
 // Returns the table's descriptor if a supervisor has started this process, which must have one
 // thread.
 std::optional<int> find_inherited_fence_table();
-// Returns when no change of that table can apply any more.
+// Returns when no change of that table can apply any more, and its marks are stored.
 Status send_inherited_fences(int table_descriptor, const MountOptions& options,
                              const ProcessFactory& create_process);
 

@@ -32,7 +32,7 @@ void LostWrites::transfer_state(auto& archive) {
 }
 
 void PendingMarks::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive, (marks_), sending_inodes_, reply_waiters_);
+  REELFS_TRANSFER_MEMBERS(archive, (marks_), registrations_, sending_inodes_, reply_waiters_);
 }
 
 void LostWrites::Observer::transfer_state(auto& archive) {

@@ -1,6 +1,4 @@
 // The publication of a file that has lost a write, by another mount or with its directory.
-#include <gtest/gtest-spi.h>
-
 #include "cluster/support/mount_open_files_fixture.h"
 
 namespace reelfs::cluster_test {
@@ -74,12 +72,24 @@ TEST_F(MountLossMarkTest, AnotherMountReplacesNoFrameWithTheFileOfAnExpiredWrite
   EXPECT_EQ(rename_path("b/temporary", "b/frame"), EIO);
 }
 
-// The check is expected to fail, because only the daemon knew of the write.
-TEST_F(MountLossMarkTest, KnownIssueNoFrameIsReplacedWithTheFileOfADeadDaemon) {
+TEST_F(MountLossMarkTest, NoFrameIsReplacedWithTheFileOfADeadDaemon) {
   ASSERT_TRUE(run_script("printf finished >b/frame"));
   ASSERT_TRUE(lose_write_by_fault(fmt::format("kill -KILL $daemon_pid; {}", kStartNodeCommand)));
-  const int error_number = rename_path("b/temporary", "b/frame");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, EIO), "error_number");
+  EXPECT_EQ(rename_path("b/temporary", "b/frame"), EIO);
+  EXPECT_EQ(read_file_text(open_file("b/frame")), "finished");
+}
+
+TEST_F(MountLossMarkTest, DeadDaemonMarksNoSyncedFile) {
+  ASSERT_TRUE(run_script(R"sh(
+    printf old >b/frame
+    source functions
+    start_daemon c
+    trap 'fusermount3 -quz c' EXIT
+    perl -MIO::Handle -e 'open(F, ">c/temporary") && syswrite(F, "new") && F->sync or die $!;
+      kill("KILL", @ARGV)' $daemon_pid
+    mv b/temporary b/frame
+  )sh"));
+  EXPECT_EQ(read_file_text(open_file("b/frame")), "new");
 }
 
 TEST_F(MountLossMarkTest, DirectoryRenameReturnsTheLossOfAnEvictedFile) {
