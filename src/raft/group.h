@@ -54,7 +54,8 @@ class Group {
   // nodes as they answer. Acknowledged entries that this replica lacks are lost, so it is only for
   // an administrator who knows that the awaited voters will never return with their disks. Call it
   // on the survivor with the greatest GroupStatus::last_position. Refused while there is a leader.
-  virtual Status force_recovery() = 0;
+  // The new recovery epoch exceeds this replica's, and is at least `minimum_epoch`.
+  virtual Status force_recovery(uint64_t minimum_epoch) = 0;
 };
 
 }  // namespace reelfs::raft

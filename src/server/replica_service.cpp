@@ -137,7 +137,11 @@ Task<Result<rpc::Empty>> ReplicaService::handle_request(ForceRecoveryRequest req
     co_return make_error(ErrorCode::kNotFound, "node {} has no replica of shard {}",
                          router_.get_own_node(), request.shard);
   }
-  CO_RETURN_IF_ERROR(group->force_recovery());
+  // The replica can have missed earlier recoveries of its shard, which the map has counted.
+  const ClusterMap& map = router_.get_map();
+  const bool uses_map =
+      request.shard != kControllerShard && map.feature_version >= kFeatureVersion5;
+  CO_RETURN_IF_ERROR(group->force_recovery(uses_map ? map.maximum_recovery_epoch : 0));
   co_return rpc::Empty{};
 }
 

@@ -48,7 +48,7 @@ void Core::bootstrap_group(std::vector<Member> voters, bool is_verified) {
   start_election(Role::kPreCandidate);
 }
 
-Status Core::force_recovery() {
+Status Core::force_recovery(uint64_t minimum_epoch) {
   if (has_live_leader()) {
     return make_error(ErrorCode::kInvalidArgument, "the group has a leader and needs no recovery");
   }
@@ -56,7 +56,7 @@ Status Core::force_recovery() {
     return make_error(ErrorCode::kInvalidArgument, "this replica has not received any state");
   }
   record_coverage("raft.force_recovery");
-  become_only_voter(get_recovery_epoch(hard_state_.term) + 1,
+  become_only_voter(std::max(get_recovery_epoch(hard_state_.term) + 1, minimum_epoch),
                     log_.get_configuration().target_nodes);
   return {};
 }

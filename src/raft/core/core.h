@@ -31,7 +31,7 @@ class Core {
   // See Host::start_group for `is_verified`.
   void bootstrap_group(std::vector<Member> voters, bool is_verified = false);
   // See Group::force_recovery.
-  Status force_recovery();
+  Status force_recovery(uint64_t minimum_epoch);
   // See Host::restart_empty_group.
   Status restart_empty(uint64_t recovery_epoch, std::vector<NodeId> target_nodes);
 

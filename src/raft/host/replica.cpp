@@ -425,12 +425,12 @@ Status Replica::restart_empty(uint64_t recovery_epoch, std::vector<NodeId> targe
   return {};
 }
 
-Status Replica::force_recovery() {
+Status Replica::force_recovery(uint64_t minimum_epoch) {
   if (snapshot_receiver_.is_committing()) {
     return make_error(ErrorCode::kUnavailable, "shard_id={} is installing a snapshot", shard_);
   }
   const LogPosition last = core_.get_log().get_last_position();
-  RETURN_IF_ERROR(core_.force_recovery());
+  RETURN_IF_ERROR(core_.force_recovery(minimum_epoch));
   spdlog::warn(
       "forced recovery: this node is now the only voter of shard_id={}, which continues after "
       "term={} index={}",

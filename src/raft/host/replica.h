@@ -51,7 +51,7 @@ class Replica final : public Group {
   [[nodiscard]] bool has_healthy_successor() const override;
   [[nodiscard]] bool is_unreachable_for_calls() const override;
   void abandon_leadership() override { leadership_policy_.abandon_leadership(); }
-  Status force_recovery() override;
+  Status force_recovery(uint64_t minimum_epoch) override;
 
   void schedule_flush();
 

@@ -156,6 +156,38 @@ TEST_F(SecondSurvivorTest, ItsRecoveryHasALaterEpoch) {
     EXPECT_EQ(raft::get_recovery_epoch(replica.group.term), 2) << replica.group.shard.value;
 }
 
+// The controller keeps its majority during both recoveries of the shard.
+TEST_F(LostNodeTest, SurvivorThatHasMissedARecoveryUsesALaterEpoch) {
+  start_nodes(8);
+  const ClusterMap map = *collect_status().map;
+  const auto is_controller_node = [&](NodeId node) {
+    return std::ranges::count(map.controller.replicas, node) > 0;
+  };
+  const auto shard = std::ranges::min_element(map.shards, {}, [&](const ShardInfo& info) {
+    return std::ranges::count_if(info.replicas, is_controller_node);
+  });
+  std::vector<NodeId> voters = shard->replicas;
+  std::ranges::partition(voters, is_controller_node);
+  ASSERT_FALSE(is_controller_node(voters.at(3)));
+  const auto recover_from = [&](NodeId survivor) {
+    const RecoveryPlan plan{.shard = shard->id,
+                            .survivor = survivor,
+                            .announcement = controller::AnnounceRecoveryRequest()};
+    EXPECT_TRUE(is_ok(simulator_.run_task(recover_shard(cluster_->get_admin_connection(), plan))));
+    const ClusterStatus status = collect_status();
+    const auto& replicas = status.nodes[survivor.value]->replicas;
+    const auto replica = std::ranges::find(
+        replicas, shard->id, [](const auto& candidate) { return candidate.group.shard; });
+    return raft::get_recovery_epoch(replica->group.term);
+  };
+  for (const NodeId node : std::span(voters).subspan(2)) cluster_->get_host(node).kill_process();
+  simulator_.get_network().partition_hosts({&cluster_->get_host(voters[0])},
+                                           {&cluster_->get_host(voters[1])});
+  simulator_.run_for(10s);
+  const uint64_t first_epoch = recover_from(voters[0]);
+  EXPECT_GT(recover_from(voters[1]), first_epoch);
+}
+
 TEST_F(LostNodeTest, MajorityServesAfterAShortDowntimeOfAllNodes) {
   start_nodes(3);
   simulator_.run_for(kLostNodeExpiryTime);

@@ -225,7 +225,7 @@ TEST(CoreTest, LostVotersThatLearnOnlyTheTermOfARecoveryElectNoLeader) {
   CoreCluster cluster(3);
   cluster.connect_only({0, 1});
   cluster.run_ticks(30);
-  ASSERT_TRUE(cluster.get_core(2).force_recovery());
+  ASSERT_TRUE(cluster.get_core(2).force_recovery(/*minimum_epoch=*/0));
   cluster.propose_entry(2, "after the recovery");
   cluster.set_filter([](const CoreCluster::Packet& packet) {
     return packet.sender != 2 || std::holds_alternative<ReadResponse>(packet.message.body);

@@ -490,8 +490,9 @@ TEST_F(HostTest, MatchingMarkerDoesNotVerifyARestoredReplica) {
 
 TEST_F(HostTest, ForcedRecoveryRebuildsASurvivorThatWasAhead) {
   const auto force_recovery = [this] {
-    return cluster_.call_on_node(
-        2, [this] { return cluster_.get_host(2).find_group(kShard)->force_recovery(); });
+    return cluster_.call_on_node(2, [this] {
+      return cluster_.get_host(2).find_group(kShard)->force_recovery(/*minimum_epoch=*/0);
+    });
   };
   EXPECT_FALSE(force_recovery());
   cluster_.get_machine(2).kill_process();
@@ -513,8 +514,9 @@ TEST_F(HostTest, ForcedRecoveryRebuildsASurvivorThatWasAhead) {
 TEST_F(HostTest, NodesThatReturnAfterAForcedRecoveryReportTheirDiscardedEntries) {
   for (const size_t node : {1, 2}) cluster_.get_machine(node).kill_process();
   run_for(2s);
-  ASSERT_TRUE(cluster_.call_on_node(
-      0, [this] { return cluster_.get_host(0).find_group(kShard)->force_recovery(); }));
+  ASSERT_TRUE(cluster_.call_on_node(0, [this] {
+    return cluster_.get_host(0).find_group(kShard)->force_recovery(/*minimum_epoch=*/0);
+  }));
   ASSERT_TRUE(cluster_.commit_payload(kShard, "entry"));
   for (const size_t node : {1, 2}) cluster_.start_node(node);
   ASSERT_TRUE(wait_for_convergence());
