@@ -1,5 +1,7 @@
 #include "admin/maintenance.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "admin/display_text.h"
@@ -36,10 +38,12 @@ bool has_listed_all_chunks(const ClusterStatus& status, StorageTarget target) {
               .has_unread_range;
 }
 
-bool needs_node_for_majority(const ClusterStatus& status, const ShardHealth& shard, NodeId node) {
-  if (std::ranges::count(shard.voters, node) == 0) return false;
+bool needs_nodes_for_majority(const ClusterStatus& status, const ShardHealth& shard,
+                              const std::set<NodeId>& nodes) {
+  if (std::ranges::find_first_of(shard.voters, nodes) == shard.voters.end()) return false;
   return !shard.leader || !raft::is_quorum(shard.configuration, [&](raft::Member voter) {
-    return voter.node != node && std::ranges::count(shard.current_replicas, voter.node) > 0 &&
+    return !nodes.contains(voter.node) &&
+           std::ranges::count(shard.current_replicas, voter.node) > 0 &&
            is_disk_working(status, {voter.node});
   });
 }
@@ -197,20 +201,22 @@ Task<Status> revoke_credential(ClusterConnection& connection, Revocation revocat
   co_return Status();
 }
 
-Status check_safe_to_stop(const ClusterStatus& status, NodeId node) {
-  if (status.map->find_node(node) == nullptr)
-    return make_error(ErrorCode::kNotFound, "node {} does not exist", node);
+Status check_safe_to_stop(const ClusterStatus& status, const std::set<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    if (status.map->find_node(node) == nullptr)
+      return make_error(ErrorCode::kNotFound, "node {} does not exist", node);
+  }
   const auto shard_count = std::ranges::count_if(status.shards, [&](const ShardHealth& shard) {
-    return needs_node_for_majority(status, shard, node);
+    return needs_nodes_for_majority(status, shard, nodes);
   });
   const size_t group_count = count_under_replicated_groups(
-      status, [&](StorageTarget member) { return member.node == node; });
+      status, [&](StorageTarget member) { return nodes.contains(member.node); });
   if (shard_count == 0 && group_count == 0) return {};
   return make_error(
       ErrorCode::kUnavailable,
       "without node {}, {} shards and {} chunk groups would lack a majority of current "
       "copies, or a spare fragment, on working disks; see 'reelfs status'",
-      node, shard_count, group_count);
+      fmt::join(nodes, " and node "), shard_count, group_count);
 }
 
 Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk) {
@@ -234,11 +240,11 @@ Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk) {
                     disk.disk, disk.node, group_count);
 }
 
-Task<Status> audit_safe_to_stop(ClusterConnection& connection, NodeId node) {
+Task<Status> audit_safe_to_stop(ClusterConnection& connection, std::set<NodeId> nodes) {
   const ClusterStatus status = co_await collect_status(connection);
-  CO_RETURN_IF_ERROR(check_safe_to_stop(status, node));
+  CO_RETURN_IF_ERROR(check_safe_to_stop(status, nodes));
   co_return co_await audit_remaining_members(
-      connection, status, [node](StorageTarget target) { return target.node == node; });
+      connection, status, [&nodes](StorageTarget target) { return nodes.contains(target.node); });
 }
 
 Task<Status> audit_safe_to_stop(ClusterConnection& connection, StorageTarget disk) {

@@ -25,14 +25,17 @@ Task<Status> advance_merge(ClusterConnection& connection, NodeId target);
 // Returns once the revocation is committed. Each node applies it when it receives the new map.
 Task<Status> revoke_credential(ClusterConnection& connection, Revocation revocation);
 
-// Fails, naming the reason, if without `node` some shard would lack a majority of current replicas,
-// some chunk group a majority of complete copies, or some encoded group a spare fragment.
-Status check_safe_to_stop(const ClusterStatus& status, NodeId node);
+// Fails, naming the reason, if without `nodes` some shard would lack a majority of current
+// replicas, some chunk group a majority of complete copies, or some encoded group a spare fragment.
+Status check_safe_to_stop(const ClusterStatus& status, const std::set<NodeId>& nodes);
+inline Status check_safe_to_stop(const ClusterStatus& status, NodeId node) {
+  return check_safe_to_stop(status, std::set{node});
+}
 // The same for one data disk. Also fails for an unavailable disk that may have the last copies.
 Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk);
 // Both run check_safe_to_stop. If a stopped disk may not have listed all of its chunks, they also
 // audit the other members of its groups against the metadata.
-Task<Status> audit_safe_to_stop(ClusterConnection& connection, NodeId node);
+Task<Status> audit_safe_to_stop(ClusterConnection& connection, std::set<NodeId> nodes);
 Task<Status> audit_safe_to_stop(ClusterConnection& connection, StorageTarget disk);
 
 }  // namespace reelfs::admin

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <set>
 
@@ -24,6 +25,11 @@ struct AddNodeArguments {
 struct NodeArguments {
   std::string config_path;
   uint32_t node = 0;
+};
+
+struct SafetyArguments {
+  std::string config_path;
+  std::vector<uint32_t> nodes;
 };
 
 // Returns the floating addresses that the nodes hold, in order.
@@ -119,10 +125,25 @@ Status merge_nodes(AdminClient& client, NodeId node) {
   return {};
 }
 
-Status report_safety(AdminClient& client, NodeId node) {
-  RETURN_IF_ERROR(client.run_task(admin::audit_safe_to_stop(client.get_connection(), node)));
-  fmt::print("Node {} is safe to stop.\n", node);
+Status report_safety(const SafetyArguments& arguments) {
+  ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments.config_path));
+  const std::set<NodeId> nodes(arguments.nodes.begin(), arguments.nodes.end());
+  RETURN_IF_ERROR(client->run_task(admin::audit_safe_to_stop(client->get_connection(), nodes)));
+  fmt::print("Node {} {} safe to stop.\n", fmt::join(nodes, " and node "),
+             nodes.size() == 1 ? "is" : "are");
   return {};
+}
+
+void add_safety_check(CLI::App& parent) {
+  auto arguments = std::make_shared<SafetyArguments>();
+  CLI::App& command = *parent.add_subcommand(
+      "safe-to-stop", "Exit with 0 only if stopping the nodes leaves every majority intact.");
+  add_config_option(command, arguments->config_path, "An administrator's client.toml");
+  command
+      .add_option("--node", arguments->nodes,
+                  "A node's id; repeat it for each that stops at the same time")
+      ->required();
+  set_command_action(command, [arguments] { return report_safety(*arguments); });
 }
 
 CLI::App& add_node_action(CLI::App& parent, const std::string& name, const std::string& description,
@@ -181,9 +202,7 @@ void add_node_command(CLI::App& app) {
                   })
       .add_flag("--accept-data-loss", *accepts_data_loss,
                 "If the node is down, give up the file data that cannot be rebuilt without it");
-  add_node_action(command, "safe-to-stop",
-                  "Exit with 0 only if stopping a node leaves every majority intact.",
-                  report_safety);
+  add_safety_check(command);
 }
 
 }  // namespace reelfs::cli

@@ -28,7 +28,8 @@ class SafeToStopTest : public HandoverFixture {
     for (const uint32_t node : {0, 1, 2}) cluster_->start_node(NodeId(node));
     simulator_.run_for(10s);
   }
-  // `target` is a node or a disk.
+  Status audit_target(NodeId node) { return audit_target(std::set{node}); }
+  // `target` is a set of nodes or a disk.
   Status audit_target(auto target) {
     return simulator_.run_task(admin::audit_safe_to_stop(cluster_->get_admin_connection(), target));
   }

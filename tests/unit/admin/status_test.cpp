@@ -54,6 +54,15 @@ TEST_F(StatusTest, NamesAStoppedNodeAndWhatItHeld) {
   EXPECT_TRUE(is_ok(check_safe_to_stop(status, NodeId(1))));
 }
 
+TEST_F(StatusTest, TwoNodesThatAreEachSafeToStopAreRefusedTogether) {
+  const ClusterStatus status = collect_status();
+  for (const NodeId node : {NodeId(0), NodeId(2)})
+    EXPECT_TRUE(is_ok(check_safe_to_stop(status, node)));
+  const Status result = check_safe_to_stop(status, std::set{NodeId(0), NodeId(2)});
+  ASSERT_FALSE(result.has_value());
+  EXPECT_THAT(result.error().message, HasSubstr("node 0 and node 2, 7 shards and 6 chunk groups"));
+}
+
 TEST_F(StatusTest, NamesAStalledDisk) {
   cluster_->get_host(NodeId(2)).set_disk_stalled(true);
   start_load();
