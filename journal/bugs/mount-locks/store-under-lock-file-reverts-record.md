@@ -22,4 +22,18 @@ The memory could be limited, but the second row remains. Any program that keeps 
 If it has stored the cached value, that must win. The requests are equal, and nothing says which file a lock protects. Equal offsets in both files, or equal process ids, would be guesses.
 Only a protocol in which a writer first recalls other mounts' dirty pages removes the ambiguity. It was not built.
 
+**Proof that a fix must block the other writer.** Mount A has the page `..` mapped and dirty, and a lock on another file. Mount B writes `B` to byte 1, and its `fsync` returns.
+In the first run A's program then stores `A` to byte 0, so the file must become `AB`. In the second it stores `A.` to both bytes and syncs, so the file must become `A.`.
+A store to a dirty, mapped page causes no fault and no request. The page is `A.` in both runs, so the kernel, the daemon and the servers have equal states, and give one result.
+
+The runs differ only if A's page was unmapped before B's `fsync` returned. Only A's daemon can cause that. So B's write must wait for A's daemon, or for the end of A's session, after which A's write-backs are refused.
+
+| Remaining option, not built | Cost |
+|---|---|
+| That wait, as a recall of pages before each write | The daemon gets no request for `mmap`, so every file that another machine has open with `O_RDWR` needs it. One stopped, suspended or unreachable machine blocks all writers of those files for over a minute. The shards would have to record each such open. Every page needs a baseline, with the memory and time of the attempt above. |
+| `EIO` for a write-back whose page another client has changed | It fails the program of the first run, and the three writers of the table, which work now. It needs the same baselines. |
+| Refusing shared writable mappings | SQLite's WAL mode and other writers of mappings fail. |
+
+The first is exact, but lets any one client stop the writes of others. So no fix keeps both shared mappings and the independence of clients.
+
 **Tests.** `MountRecordLockTest.KnownIssueStoreUnderALockFileKeepsTheRecordOfAnotherMount` is the first history, and `LockOnAnotherFileHidesNoStore` the second.

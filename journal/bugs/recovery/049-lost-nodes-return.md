@@ -43,3 +43,5 @@ By reading, a second survivor that never hears from the recovered one also count
 | Flag the votes after every restart | With one node dead, a crash of the other two would stop the cluster. |
 | Let clients carry the recovery's epoch | Protects only clients that saw the survivor. |
 | Revoke the lost nodes' certificates | The revocation is also only on the survivor. |
+| A lease that every voter must renew | A majority would stop whenever one voter fails. |
+| Refuse `recover` while a lost node answers the command | The nodes of both cases answer nobody on the survivor's side. |
