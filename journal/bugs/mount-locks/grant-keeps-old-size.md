@@ -26,7 +26,7 @@ The skip is deleted (`MountDelayedLockFileTest.HolderHasTheSizeOfTheAppendOfAKil
 
 **Cost.** While any open file of a mount has no available shard, none of its lock requests is granted. A detached mount grants none while it has a file open that another client has truncated.
 
-**Remains.** A grant does not refresh a file whose `open` is still running. That was read in the code, and not reproduced.
+A file whose `open` is still running was [fixed later](grant-skips-running-open.md).
 
 **Two more tests relied on a grant without the size,** which the first run of all mount tests showed.
 

@@ -63,6 +63,7 @@ bool may_change_file(uint32_t opcode) {
 
 Task<Status> OpenFileSynchronizer::refresh_other_files(KernelNodeId locked_node, Duration timeout,
                                                        const client::Interruption* interruption) {
+  ++refresh_count_;
   const TimePoint deadline = get_loop().get_time() + timeout;
   const Future<Status> result;
   TaskScope scope;

@@ -29,6 +29,10 @@ class OpenFileSynchronizer {
   // which can be kTimeout or kInterrupted, a file can be out of date, so no lock may be granted.
   Task<Status> refresh_other_files(KernelNodeId locked_node, Duration timeout,
                                    const client::Interruption* interruption = nullptr);
+  // Counts the calls of refresh_other_files, which omits the files whose open has no handle yet.
+  // Such an open must call refresh_file if this has changed since its start.
+  [[nodiscard]] uint64_t get_refresh_count() const { return refresh_count_; }
+  Task<Status> refresh_file(HandleId id);
   // Before a release, waits until the session has buffered the stores to their mappings, or has
   // recorded their loss.
   Task<> collect_other_stores(InodeId locked_inode);
@@ -59,7 +63,6 @@ class OpenFileSynchronizer {
   // Afterwards each current file of the index was so at some time during the call.
   Task<> confirm_current_files();
   Task<> refresh_files(KernelNodeId locked_node, Future<Status> result);
-  Task<Status> refresh_file(HandleId id);
   // Follows a refresh of `node` to the attributes with `change_counter`.
   void mark_current_if_leased(KernelNodeId node, client::Session& session, uint64_t change_counter);
   void mark_changed(KernelNodeId node);
@@ -69,6 +72,7 @@ class OpenFileSynchronizer {
   // Its recalls reach index_.
   SessionId attached_session_;
   Semaphore refresh_permits_{kMaximumActiveRefreshCount};
+  uint64_t refresh_count_ = 0;
   // The opens that may not have returned.
   std::map<HandleId, KernelNodeId> truncating_opens_;
   // Concurrent releases share one collection.

@@ -1,4 +1,5 @@
 // The FUSE operations on open files.
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -112,6 +113,8 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
     options.round_count_before_lookup = observation->round_count;
   }
   Credentials credentials = request.read_credentials();
+  OpenFileSynchronizer& synchronizer = request.get_state().file_synchronizer;
+  const uint64_t refresh_count = synchronizer.get_refresh_count();
   std::optional<PageCacheState::TruncatingOpen> truncation;
   if (options.truncates) {
     // The kernel discards no write-back that it has started, and waits for them only in a setattr.
@@ -126,14 +129,19 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
   } else if (!co_await refresh_kernel_file_size(request.get_state(), node, *file)) {
     file_info.direct_io = 1;
   }
+  // After the reply to a truncating open, the kernel sets its size to 0.
+  const bool may_refresh_size = !options.truncates && file_info.direct_io == 0;
   register_handle(request, node, std::move(credentials), std::move(file), file_info);
   if (const KernelFileSize& file_size = get_file_size(request, node);
       file_size.is_confirmed(file_size.get_version())) {
     record_opened_size(request, node, HandleId(file_info.fh), file_size.get_newest_size());
   }
-  if (fuse_reply_open(request.take_handle(), &file_info) != 0) {
-    discard_handle(request.get_state(), HandleId(file_info.fh));
-  }
+  absl::Cleanup discard_unsent_handle =
+      [&state = request.get_state(), id = HandleId(file_info.fh)] { discard_handle(state, id); };
+  if (may_refresh_size && synchronizer.get_refresh_count() != refresh_count)
+    CO_RETURN_IF_ERROR(co_await synchronizer.refresh_file(HandleId(file_info.fh)));
+  if (fuse_reply_open(request.take_handle(), &file_info) == 0)
+    std::move(discard_unsent_handle).Cancel();
   co_return Status();
 }
 

@@ -42,7 +42,7 @@ void RequestGate::transfer_state(auto& archive) {
 
 void OpenFileSynchronizer::transfer_state(auto& archive) {
   REELFS_TRANSFER_MEMBERS(archive, (truncating_opens_, uncollected_nodes_), state_, index_,
-                          attached_session_, refresh_permits_, collection_mutex_,
+                          attached_session_, refresh_permits_, refresh_count_, collection_mutex_,
                           newest_collection_);
 }
 

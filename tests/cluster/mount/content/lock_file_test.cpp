@@ -267,6 +267,25 @@ os.wait()
             std::filesystem::file_size(get_path("b/data")));
 }
 
+// The open has read the attributes, and waits for the kernel to take their size.
+TEST_F(MountDelayedLockFileTest, HolderHasTheSizeOfAFileWhoseOpenOverlappedTheGrant) {
+  const FileDescriptor path = open_file("a/data", O_PATH);
+  const FileDescriptor lock_file = open_file("a/lock");
+  ASSERT_TRUE(run_script("printf 1 >>b/data"));
+  delay_next_reply(sizeof(fuse_entry_out));
+  FileDescriptor file;
+  std::jthread opener([&] {
+    file = FileDescriptor(
+        open(fmt::format("/proc/self/fd/{}", path.get_value()).c_str(), O_RDWR | O_CLOEXEC));
+  });
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("delayed")); }));
+  EXPECT_TRUE(run_script("flock b/lock sh -c 'printf 2 >>b/data'"));
+  EXPECT_EQ(change_flock(lock_file, LOCK_EX), 0);
+  std::filesystem::remove(get_path("delayed"));
+  opener.join();
+  EXPECT_EQ(read_descriptor_size(file, AT_STATX_DONT_SYNC), 5);
+}
+
 // The kernel sets its size to 0 when the caller of the open next runs.
 TEST_F(MountDelayedLockFileTest, HolderHasTheSizeOfAWriteThatOverlappedATruncatingOpen) {
   const FileDescriptor file = open_file("a/data");
