@@ -28,3 +28,22 @@ Data that clients overwrote or removed in the discarded entries is deleted as be
 `KnownIssueCompactedDataSurvivesARecoveryInAnAlmostFullCluster` and `KnownIssueCompactedDataSurvivesARecoveryDuringAnUpgrade` show the lost compactions.
 
 **Fixed from feature version 4** by [a new design](../../design/chunk-labels.md). The expected failures named above became regression tests.
+
+## A second attempt for the upgrade from 0.4.0
+
+The commit "Try keeping every replaced chunk until all voters have its rewrite" deletes both bounds: the file's limit, and the release in a cluster that is 95% full. The next commit removes it.
+In the simulation, at feature version 3 and with one voter down:
+
+| | With the bounds | Without |
+|---|---|---|
+| `recover` after repeated compactions of one block | Loses another block | Loses nothing |
+| Stored multiples of the file's size after 13 compactions | 3 | 15 |
+| Stored multiples after one compaction, in a cluster that is 97% full | 1 | 2 |
+| Stored multiples 40 s after a burst of one-byte overwrites has filled the disks | 1 | 17 |
+
+It was not kept. It brings [an earlier bug](../mount-content/overwrites-fill-degraded-cluster.md) back, in which one failed node and one busy file fill the cluster until that node returns or the file is removed.
+The loss also needs the permanent loss of the two other voters before the upgrade ends.
+The burst was expected to succeed with the bounds, but got `ENOSPC` in both builds. Only with the bounds did the space return.
+
+No change can close that loss completely. A node of 0.4.0 can lead any shard until the upgrade ends. It applies its own bounds, reclaims the file of a surplus name, and keeps no copy of split entries.
+To give it no leadership would stop every shard whose upgraded voter is down.

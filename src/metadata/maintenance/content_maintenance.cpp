@@ -221,7 +221,7 @@ Task<Result<bool>> ContentMaintenance::rewrite_window(BlockId block,
     ContentEditor(view, block.inode, row, options, outcome)
         .commit_compaction(
             source, {range.begin, chunk.size, 0, chunk},
-            !rewrite.is_logged());
+            !rewrite.is_logged() && releaser_.can_retain_chunks(block.inode, row.allocated_bytes));
     view.put_row(make_inode_key(block.inode), row);
     rewrite.log_result(view, {chunk});
     return {};

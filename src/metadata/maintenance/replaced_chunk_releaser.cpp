@@ -10,6 +10,12 @@ namespace {
 constexpr size_t kReplacedPageRowCount = 1024;
 constexpr Duration kReplacedScanPause = 1s;
 constexpr Duration kRetainedInodePause = 5ms;
+// Writes need compactions, so those continue while a voter is absent. Their old chunks are kept
+// only while this part of the cluster is available.
+constexpr uint64_t kRetentionReserveDivisor = 20;
+// A file retains this multiple of its allocated bytes, plus one compaction. A compaction of all its
+// data replaces more than those bytes, because chunks overlap.
+constexpr uint64_t kRetentionLimitFactor = 2;
 
 InodeId parse_row_inode(const storage::Row& row) { return InodeId(Key::parse_integer(row.key, 0)); }
 
@@ -19,6 +25,11 @@ void ReplacedChunkReleaser::add_chunks(const std::vector<chunk::ChunkReference>&
   for (const chunk::ChunkReference& chunk : chunks) retained_bytes_[chunk.id.inode] += chunk.size;
   is_scan_due_ = true;
   scan_waiter_.notify_all();
+}
+
+bool ReplacedChunkReleaser::can_retain_chunks(InodeId inode, uint64_t allocated_bytes) const {
+  const auto entry = retained_bytes_.find(inode);
+  return entry == retained_bytes_.end() || entry->second / kRetentionLimitFactor < allocated_bytes;
 }
 
 Task<Status> ReplacedChunkReleaser::run_scans() {
@@ -64,7 +75,7 @@ Task<Status> ReplacedChunkReleaser::scan_rows() {
     if (rows.empty()) co_return Status();
     if (!has_lagging_voter && !co_await leader_.get_leadership().wait_for_all_voters())
       has_lagging_voter = true;
-    if (has_lagging_voter) {
+    if (has_lagging_voter && !is_cluster_almost_full()) {
       const InodeId inode = parse_row_inode(rows.front());
       CO_ASSIGN_OR_RETURN(const bool is_retained, co_await has_blocks(inode));
       if (is_retained) {
@@ -78,6 +89,13 @@ Task<Status> ReplacedChunkReleaser::scan_rows() {
     cursor = storage::get_successor_key(rows.back().key);
     CO_RETURN_IF_ERROR(co_await release_chunks(rows));
   }
+}
+
+bool ReplacedChunkReleaser::is_cluster_almost_full() const {
+  const ShardRouter& router = leader_.get_router();
+  const std::optional<uint64_t> available_bytes = router.get_available_bytes();
+  return available_bytes ? *available_bytes <= router.get_total_bytes() / kRetentionReserveDivisor
+                         : leader_.get_leadership().is_low_on_space();
 }
 
 Task<Result<bool>> ReplacedChunkReleaser::has_blocks(InodeId inode) {

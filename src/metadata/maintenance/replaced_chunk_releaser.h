@@ -23,11 +23,14 @@ class ReplacedChunkReleaser {
   Task<Status> run_scans();
   // Called after the rows of `chunks` are committed.
   void add_chunks(const std::vector<chunk::ChunkReference>& chunks);
+  // False if a compaction of this file must release its old chunks at once.
+  [[nodiscard]] bool can_retain_chunks(InodeId inode, uint64_t allocated_bytes) const;
 
  private:
   Task<Result<std::vector<storage::Row>>> scan_page(std::string cursor);
   Task<Status> load_retained_bytes();
   Task<Status> scan_rows();
+  [[nodiscard]] bool is_cluster_almost_full() const;
   Task<Result<bool>> has_blocks(InodeId inode);
   Task<Status> release_chunks(const std::vector<storage::Row>& rows);
 
