@@ -45,3 +45,7 @@ Profiles, rooflines and each change's own gain. The figures are those of their t
 - [0862b8d and the peers on `task`, and `farm` as a studio runs it](task-baseline.md)
 - [The kernel cache beside the peers, on a busy machine](task-peers.md)
 - [Stalls of a partly connected node and of a planned restart](fault-stalls.md)
+- [The lookup before a create without `O_EXCL`](assumed-miss.md)
+- [The getattr after the lookup of a file (built and reverted)](getattr-after-lookup.md)
+- [A first launch on a slow network](slow-network-launch.md)
+- [Compaction under creates and deletions](tombstone-compactions.md)

@@ -39,3 +39,5 @@
 - [`access` reported a cached directory of a read-only export as writable](cached-directory-stays-writable.md)
 - [A mount opened and listed cached files after their directory had left the export](cached-open-outside-export.md)
 - [A repeated import gave a private copy the permissions of a mount point](import-opens-copy-of-unmounted-directory.md)
+- [A cached directory stayed writable after its export had become read-only](cached-access-outlasts-export.md)
+- [An open below an export searches all earlier links, and fails for a replaced name](open-searches-all-links.md)

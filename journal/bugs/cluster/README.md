@@ -20,14 +20,14 @@
 - [A removed node of 0.2.0 stayed a gateway](112-removed-old-node-serves.md)
 - [The status page and `status` misled during an outage](135-status-misleads-in-outage.md)
 - [Two of three rebooted nodes serve nothing (open, no safe fix)](140-two-rebooted-voters.md)
-- [A voter that missed a shard's creation does not count after another voter is lost (open)](absent-founding-voter.md)
+- [A voter that missed a shard's creation does not count after another voter is lost](absent-founding-voter.md)
 - [Concurrent hard links to one file stopped completing](concurrent-links-livelock.md)
 - [A drain keeps a voter that has just failed, and drops a working one](drain-keeps-failed-voter.md)
-- [A draining node that fails is never declared dead (open)](failed-draining-node.md)
+- [A draining node that fails is never declared dead](failed-draining-node.md)
 - [A node that accepts no connections is never declared dead](firewalled-node-keeps-its-copies.md)
 - [After a power cut, a hung voter's pre-vote made elections fail](hung-voter-grants-pre-votes.md)
 - [The answer to a TLS key update stayed unsent](key-update-answer-stays-unsent.md)
-- [A partition above 32,768 entries never splits (open)](large-partition-never-splits.md)
+- [A partition above 32,768 entries never splits](large-partition-never-splits.md)
 - [A shard stopped after its leadership went to a replica with unapplied entries](leader-with-apply-backlog.md)
 - [Requests to `.snapshot` waited for lost machines](map-confirmation-waits-for-lost-nodes.md)
 - [A merge skipped the import of a slow former directory](merge-skips-slow-directory.md)
@@ -48,7 +48,7 @@
 - [`node remove` never returned for a node with a hung metadata disk](stalled-node-removal-hangs.md)
 - [`status` failed once after the merges of an upgrade (not reproduced)](status-fails-after-merge.md)
 - [`status` and `safe-to-stop` ignored a change of the voters](status-ignores-transitions.md)
-- [A surge on very slow servers stops their service for a while (open)](surge-stops-service.md)
+- [A surge on very slow servers stops their service for a while](surge-stops-service.md)
 - [Two firewalled nodes of five are never declared dead](two-firewalled-nodes-stay-active.md)
 - [A leader that accepted no new connections blocked its shards and expired live sessions](unreachable-leader.md)
 - [A lock call took 15 s, and calls stalled for 11 s (open)](untraced-stalls.md)
@@ -58,3 +58,7 @@
 - [Feature version 4 gained fields after its release](released-format-gained-fields.md)
 - [While commits stalled, the healthy leader grew by 23 GiB per hour](stalled-commits-exhaust-memory.md)
 - [While commits stalled, connected clients lost their locks](stalled-commits-expire-connected-clients.md)
+- [A `chmod` of a widely cached directory caused elections, and a recursive one slowed moves](chmod-of-wide-directory-causes-elections.md)
+- [Handshakes of 3,000 clients outlast an overload, and sessions expire (open)](handshake-storm-outlasts-overload.md)
+- [Each lock call on a file took time in proportion to its holders and waiters](locks-of-one-file-are-quadratic.md)
+- [A queue of thousands of changes for one name or inode stopped draining](queue-for-one-name-collapses.md)

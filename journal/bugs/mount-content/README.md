@@ -39,3 +39,4 @@
 - [A failed write left zeros below later writes](failed-write-leaves-hole.md)
 - [A write with a restored modification time was invisible to other mounts](restored-time-hides-write.md)
 - [An append of at most 1 MiB was torn by another mount's appends](torn-append.md)
+- [One refused commit made a scattered writer collapse for minutes](refused-commit-stalls-scattered-writer.md)

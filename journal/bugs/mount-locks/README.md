@@ -31,3 +31,4 @@
 - [A mapped store under a lock file reverts another client's record in its page](store-under-lock-file-reverts-record.md)
 - [After `O_TRUNC` had overlapped a write, a lock holder saw an empty file](truncating-open-resets-size.md)
 - [Each unlock opens and syncs every cached `O_RDWR` file of its mount](unlock-opens-every-file.md)
+- [A lock's grant skipped a file whose open was running](grant-skips-running-open.md)

@@ -45,3 +45,4 @@
 - [A change could apply after its mount's daemon had died](change-after-daemon-death.md)
 - [A directory's rename omitted the lost write of an evicted or hidden file](directory-rename-misses-loss.md)
 - [Another mount's rename replaced a frame with a file whose write had failed](other-mount-publishes-failed-write.md)
+- [A frame was replaced with the file of a dead daemon](dead-daemon-stores-no-mark.md)

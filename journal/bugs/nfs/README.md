@@ -65,3 +65,10 @@
 - [The writer of a read-only file loses its data in an expiry](nfs-reclaim-checks-mode.md)
 - [A second mount removes the fence of an expired machine, or its buffered data](nfs-reclaim-complete-ends-fence.md)
 - [A timeout of a reclaim removes the fence](nfs-reclaim-timeout-ends-fence.md)
+- [An NFS request that equals a killed one gets its reply](nfs-equal-request-reuses-sequence.md)
+- [An expired NFS holder opens its file anew, and a machine without rows loses its data](nfs-former-holder-reopens-file.md)
+- [After slow removals, a killed NFS `unlink` applies late](nfs-killed-unlink-after-slow-removals.md)
+- [An NFS lock holder replaces the rest of a page with zeros (open)](nfs-lock-holder-zeroes-page.md)
+- [An open through a second NFS mount writes into a removed file](nfs-open-reaches-removed-file.md)
+- [The second of two killed NFS calls applies after a network outage](nfs-second-killed-call.md)
+- [A removed open file does not outlast the expiry of an NFS machine](nfs-temporary-file-ends-with-expiry.md)

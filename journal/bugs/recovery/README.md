@@ -39,3 +39,7 @@
 - [The repair missed a surplus name of a file that was being renamed](repair-misses-renamed-surplus-name.md)
 - [A second `recover` could lose bytes that the first had rebound](second-recover-loses-rebinding.md)
 - [A second survivor did not learn of a recovery](second-survivor-misses-recovery.md)
+- [Reads fail after `recover` has discarded a truncation (no fix is possible)](discarded-truncation.md)
+- [A `recover` that has failed can still recover a shard (no fix is possible)](failed-recover-takes-effect.md)
+- [`import` replaced a file that had been saved after its listing](import-replaces-newer-save.md)
+- [A survivor that had missed a recovery repeated its epoch](survivor-repeats-epoch.md)

@@ -25,3 +25,4 @@
 - [A killed `snapshot diff --removed` made the backup delete unchanged directories](killed-diff-deletes-subtree.md)
 - [The repetition of a killed backup left temporary files in the copy](repeated-backup-keeps-temporary-file.md)
 - [`undelete` gave a path to an older directory instead of its last file](undelete-prefers-older-directory.md)
+- [Moves on slow disks prevented every snapshot](moves-starve-snapshots.md)

@@ -41,3 +41,13 @@
 - [An absent node beside a full disk expired the whole trash](absent-node-expires-trash.md)
 - [`ENOSPC` waited for the write rate](enospc-waits-for-the-write-rate.md)
 - [The snapshot of a learner took its disk's margin](learner-takes-the-margin.md)
+- [`df -i` shows twice the number of inodes](df-doubles-inodes.md)
+- [The encoder took all space that appeared on the data disks](encoder-refills-data-disks.md)
+- [Writes in a full rack waited for moves that could not happen](forecast-counts-impossible-moves.md)
+- [A full cluster refused the mark of a lost write](full-cluster-refuses-loss-mark.md)
+- [A leader with an old map deleted files by the previous retention](old-map-empties-trash.md)
+- [Files that no snapshot had could not be removed below the margin](removal-of-new-file-refused.md)
+- [A `chmod` waited 15 s behind one large change](small-changes-wait-behind-large-ones.md)
+- [A trash of a few bytes delayed `ENOSPC` by minutes](small-trash-delays-enospc.md)
+- [Truncated space did not return with one of three nodes down](truncation-waits-for-third-node.md)
+- [Voters left small disks too late, and new data used their margin](voters-leave-too-late.md)
