@@ -37,6 +37,8 @@ class LateCommandTest : public FileSystemTest {
             .value());
     EXPECT_TRUE(is_ok(simulator_.run_task(
         loop, connection.get_router().call_leader(kControllerShard, GetShardCountRequest()))));
+    // The command then opens no connection, whose random duration could skip one of its requests.
+    EXPECT_TRUE(is_ok(simulator_.run_task(loop, connection.refresh_map())));
     start_on_loop(loop, command(connection));
     simulator_.run_for(delay);
     simulator_.get_network().isolate_host(host);
