@@ -30,3 +30,6 @@ Space is in units of 1/32 of the disk: a compaction needs 1, the margin is 2, an
 
 **Remains.** Of ten further seeds, 115 exhausted a disk before and after these fixes. Its voters stayed for 30 s under 3, by reading because their shards had other moves, and the limit ended when the disk was out of space.
 A voter that lags and needs a snapshot may still take its disk to 1, by design (probably seed 71 of the patch). The check shrinks disks after the log has chosen its segment size, so one segment of 1 MiB can take 1.4 at once (probably seed 38). A disk that another program has taken below its margin keeps the minimum rate.
+
+`LeadersWithLargeDisksDoNotFillAFollower` passed with 40 of 40 schedules. `RandomSmallMetadataDiskTest` did not improve: it used a reserve in 2 of 45 runs, and before in 1 of 24.
+Those were not traced; at 1bb0eb73 or near it, they are case 1 with `--gtest_random_seed=110` and case 0 with 140.
