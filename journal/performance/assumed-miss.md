@@ -1,5 +1,9 @@
 # The lookup before a create without `O_EXCL`
 
+**This was built in 88be79e0 and b9e3c845, and then removed.** Within an hour it had two holes. The first was a second `ESTALE`. The second was [found by a tester](../reviews/checked-mode.md):
+after a wrong guess whose repeated open sends no request, the thread's next `openat` with equal registers got the old entry, although another mount had replaced the file.
+Telling two calls apart is itself a guess, so the mechanism was deleted. The [second run at full size](full-size.md#the-second-run) included it; there a publish's create took 19 ms instead of 36.
+
 **Problem.** A publish with `O_CREAT|O_TRUNC` took [ten serial round trips](publish-round-trips.md#after-idleness), and one with `O_EXCL` eight. The other two are the kernel's lookup of the new name.
 The suspicion that the loss marks, the fence or the guarded changes had added requests was wrong: release 0.5.0 and 3005b7f4 both send two lookups and three changes.
 

@@ -80,7 +80,7 @@ with 100 moves/s and a slow worker, the kernel's cache probably costs more than 
 and what does a fault cost there? The first run could not say, because its client machines were saturated. A rehearsal with six servers and an eighth of the mounts first sizes the client machines.
 
 48 servers in six racks, and 9,504 mounts on 96 machines; 100 more mounts moved shots. All are virtual machines with 8 cores on shared hosts, with Linux 7.3 and user-space tunnels.
-The command is `farm --headline --rate 250000 --delete-after 20 --warm-up 40`. **Each column is one run, and the two had different client machines**, because a run costs 90 to 280 core-hours.
+The second commit has a [shortcut for creates](assumed-miss.md) that was removed afterwards. The command is `farm --headline --rate 250000 --delete-after 20 --warm-up 40`. **Each column is one run, and the two had different client machines**, because a run costs 90 to 280 core-hours.
 
 ### The rehearsal
 

@@ -20,7 +20,6 @@
 #include "fuse/mount.h"
 #include "fuse/nodes/invisible_rename_guard.h"
 #include "fuse/nodes/lookup_history.h"
-#include "fuse/nodes/miss_predictor.h"
 #include "fuse/nodes/node_table.h"
 #include "fuse/nodes/snapshot_epochs.h"
 #include "fuse/operations/split_append.h"
@@ -135,7 +134,6 @@ struct MountState {
   uint32_t node_generation = static_cast<uint32_t>(get_loop().generate_random());
   FillHistory fills{nodes};
   LookupHistory lookups{nodes, fills};
-  MissPredictor miss_predictor;
   DirectoryRelocator relocator{*this};
   ParentVerifier parent_verifier{*this};
   PermissionRefresher permission_refresher{*this};

@@ -80,7 +80,6 @@ void Request::reply_with_status(uint32_t opcode, const Status& status) {
   // After any other error of a lookup, older kernels drop the entry and detach the mounts below it.
   if (opcode == FUSE_LOOKUP && (has_error(status, ErrorCode::kInterrupted) || !session_))
     error_number = ENOMEM;
-  if (error_number == ESTALE) state_.lookups.set_stale_reply(get_thread_id(), true);
   fuse_reply_err(take_handle(), error_number);
 }
 

@@ -67,10 +67,6 @@ class Request {
     expects_mount_point_ = may_be_mount_point;
   }
 
-  // A time at or after which the entry of this request's reply had a link. It is initially the
-  // start of the request.
-  [[nodiscard]] LinkObservation get_link_observation() const { return start_observation_; }
-  void set_link_observation(LinkObservation observation) { start_observation_ = observation; }
   // Counts a lookup of an entry whose existence this request has observed. The caller must pass it
   // to the kernel or forget it.
   [[nodiscard]] fuse_entry_param register_entry(const KernelName& name,

@@ -110,8 +110,7 @@ Task<Result<Attributes>> read_directory_attributes(Request& request, KernelNodeI
     request.record_hidden_reference(
         node, call.is_chdir() ? WatchKind::kWorkingDirectory : WatchKind::kOtherReference);
   }
-  // The check of the right to search the same directory precedes that of the right to create.
-  if (call.may_create_file() && lookups.record_create_getattr(thread_id, node)) {
+  if (call.creates_exclusively()) {
     const KernelStack stack(read_kernel_stack(thread_id));
     if (stack.is_permission_check() && !stack.is_path_walk())
       lookups.record_create_check(thread_id, node);

@@ -145,27 +145,21 @@ Task<> LookupHistory::begin_retry(pid_t thread_id, std::string name) {
   obtain_thread(thread_id).retry = Retry{std::move(name), std::move(call)};
 }
 
-Task<> LookupHistory::begin_create_retry(pid_t thread_id, KernelName name, ConflictingEntry entry,
+Task<> LookupHistory::begin_create_retry(pid_t thread_id, KernelName name, Attributes attributes,
                                          KernelTime end_time) {
   co_await begin_retry(thread_id, "");
   Retry& retry = *obtain_thread(thread_id).retry;
-  if (retry.system_call.is_decoded()) {
-    retry.conflict = std::make_unique<CreateConflict>(std::move(name), std::move(entry.attributes),
-                                                      entry.observation, end_time);
-  }
+  if (retry.system_call.is_decoded())
+    retry.conflict = std::make_unique<CreateConflict>(std::move(name), attributes, end_time);
 }
 
-std::optional<ConflictingEntry> LookupHistory::find_create_conflict(pid_t thread_id,
-                                                                    const KernelName& name) {
+std::optional<Attributes> LookupHistory::find_create_conflict(pid_t thread_id,
+                                                              const KernelName& name) {
   const std::optional<Retry>& retry = obtain_thread(thread_id).retry;
-  if (!is_repeating_create(thread_id) || retry->conflict->name != name) return std::nullopt;
-  return ConflictingEntry{retry->conflict->attributes, retry->conflict->observation};
-}
-
-bool LookupHistory::is_repeating_create(pid_t thread_id) {
-  const ThreadState* thread = find_thread(thread_id);
-  return thread != nullptr && thread->retry && thread->retry->conflict &&
-         read_kernel_time() < thread->retry->conflict->end_time;
+  if (!retry || !retry->conflict || retry->conflict->name != name ||
+      read_kernel_time() >= retry->conflict->end_time)
+    return std::nullopt;
+  return retry->conflict->attributes;
 }
 
 Task<> LookupHistory::begin_open_retry(pid_t thread_id, uint8_t access_mask) {

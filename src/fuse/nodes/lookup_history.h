@@ -76,12 +76,6 @@ struct RecentLookups {
   void transfer_state(auto& archive);
 };
 
-// What has existed at the name of a create during its system call.
-struct ConflictingEntry {
-  Attributes attributes;
-  LinkObservation observation;
-};
-
 // See open_retry.h.
 struct AdmittedFile {
   InodeId inode;
@@ -133,15 +127,13 @@ class LookupHistory {
   // Must precede an ESTALE, after which the kernel repeats the system call once. That attempt finds
   // an alias under `name`, so it needs no condition. Its parent directory may be another one.
   Task<> begin_retry(pid_t thread_id, std::string name);
-  // Like begin_retry, for a create that has found `entry`, which is no directory, at `name`. No
+  // Like begin_retry, for a create that has found a symbolic link or a special file at `name`. No
   // directory may have an attribute timeout from now until `end_time`.
-  Task<> begin_create_retry(pid_t thread_id, KernelName name, ConflictingEntry entry,
+  Task<> begin_create_retry(pid_t thread_id, KernelName name, Attributes attributes,
                             KernelTime end_time);
   // Returns that entry during the repeated attempt. It has existed during the call, and another
   // create could fail with a second ESTALE.
-  std::optional<ConflictingEntry> find_create_conflict(pid_t thread_id, const KernelName& name);
-  // True during that attempt.
-  [[nodiscard]] bool is_repeating_create(pid_t thread_id);
+  std::optional<Attributes> find_create_conflict(pid_t thread_id, const KernelName& name);
   // Like begin_retry, for an open that needs the rights `access_mask`.
   Task<> begin_open_retry(pid_t thread_id, uint8_t access_mask);
   // Returns that mask during the repeated attempt, and otherwise 0.
@@ -159,10 +151,6 @@ class LookupHistory {
   void end_retry_at(pid_t thread_id, const KernelName& name);
   // True if another ESTALE could reach the program.
   [[nodiscard]] bool is_retried_call(pid_t thread_id, const SystemCall& call);
-  // Returns true if `id` was also the argument of the previous call for this thread.
-  bool record_create_getattr(pid_t thread_id, KernelNodeId id) {
-    return std::exchange(obtain_thread(thread_id).create_getattr_node, id) == id;
-  }
   // The thread's current getattr checks its right to create a file in the directory `id`.
   void record_create_check(pid_t thread_id, KernelNodeId id) {
     obtain_thread(thread_id).checked_directory = id;
@@ -170,18 +158,6 @@ class LookupHistory {
   // True if that check has directly preceded the thread's current lookup in `id`.
   [[nodiscard]] bool follows_create_check(pid_t thread_id, KernelNodeId id) {
     return obtain_thread(thread_id).checked_directory == id;
-  }
-  // Sets whether the thread's last lookup was answered by MissPredictor, and returns the old value.
-  bool exchange_assumed_miss(pid_t thread_id, bool is_assumed) {
-    return std::exchange(obtain_thread(thread_id).has_assumed_miss, is_assumed);
-  }
-  // Sets whether the thread has got an ESTALE since its last create. The kernel may then be
-  // repeating a call for a reason that is_retried_call does not know.
-  void set_stale_reply(pid_t thread_id, bool has_stale_reply) {
-    obtain_thread(thread_id).has_stale_reply = has_stale_reply;
-  }
-  [[nodiscard]] bool has_stale_reply(pid_t thread_id) {
-    return obtain_thread(thread_id).has_stale_reply;
   }
   // Returns what the thread's current rename is known to have found by a lookup of another name
   // than `destination`, or InodeId().
@@ -205,7 +181,6 @@ class LookupHistory {
 
     KernelName name;
     Attributes attributes;
-    LinkObservation observation;
     KernelTime end_time;
     KernelNodeId start_node;
     int start_getattr_count = 0;
@@ -238,10 +213,7 @@ class LookupHistory {
     // The current request is a lookup that is known to belong to the call of the previous one.
     bool continues_call = false;
     std::optional<KernelNodeId> checked_directory;
-    KernelNodeId create_getattr_node;
     std::optional<AdmittedFile> admitted_file;
-    bool has_assumed_miss = false;
-    bool has_stale_reply = false;
     // The names since the last step of a path walk. Only a rename has two.
     uint32_t consecutive_name_count = 0;
 

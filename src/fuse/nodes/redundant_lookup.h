@@ -10,10 +10,8 @@ namespace reelfs::fuse {
 // it or the lookup is redundant.
 Task<Result<Attributes>> resolve_lookup(Request& request, const KernelName& name);
 
-// For an open without O_EXCL whose create of `name` has failed with `error`. Succeeds if the create
-// must be sent again. Returns kStaleInode if the kernel must repeat the call, and then finds the
-// existing entry.
-Task<Status> resolve_failed_create(Request& request, const KernelName& name, Error error,
-                                   bool has_assumed_miss);
+// Must precede the ESTALE of a create that has found a symbolic link or a special file at `name`.
+// Returns false if that is gone, so that the create can be sent again instead.
+Task<bool> try_begin_create_retry(Request& request, const KernelName& name);
 
 }  // namespace reelfs::fuse

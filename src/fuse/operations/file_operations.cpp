@@ -147,39 +147,26 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
 
 Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
                           fuse_file_info file_info) {
-  MountState& state = request.get_state();
-  const bool is_exclusive = (file_info.flags & O_EXCL) != 0;
-  const bool is_anonymous = (file_info.flags & O_TMPFILE) == O_TMPFILE;
-  const bool may_open_existing = !is_exclusive && !is_anonymous;
-  const bool has_assumed_miss =
-      state.lookups.exchange_assumed_miss(request.get_thread_id(), false) && may_open_existing;
-  state.lookups.set_stale_reply(request.get_thread_id(), false);
   const client::CreateFileOptions options{
       .mode = static_cast<uint16_t>(mode & kModeMask & ~request.get_umask()),
-      .is_exclusive = is_exclusive || has_assumed_miss,
+      .is_exclusive = (file_info.flags & O_EXCL) != 0,
       .open = convert_to_open_options(file_info.flags),
-      .is_anonymous = is_anonymous,
+      .is_anonymous = (file_info.flags & O_TMPFILE) == O_TMPFILE,
       .umasked_bits = static_cast<uint16_t>(mode & request.get_umask())};
-  state.nodes.get_directory(name.parent).permission_check_count = 0;
+  request.get_state().nodes.get_directory(name.parent).permission_check_count = 0;
   // This spreads the files over the partitions of the directory.
   if (options.is_anonymous) name.name = fmt::format("{:x}", get_loop().generate_random());
   Credentials credentials = request.read_credentials();
   auto file = convert_stale_to_not_found(
       co_await request.get_session()->create_file(credentials, request.get_entry(name), options));
-  if (has_assumed_miss) {
-    state.miss_predictor.record_prediction_result(file.has_value());
-  } else if (may_open_existing && file && (*file)->was_created()) {
-    state.miss_predictor.record_miss(request.get_thread_id());
-  }
-  // After a lookup, another client must have created a symbolic link or a special file since.
-  if (may_open_existing && !file &&
-      (has_assumed_miss || has_error(file, ErrorCode::kAlreadyExists))) {
-    CO_RETURN_IF_ERROR(
-        co_await resolve_failed_create(request, name, file.error(), has_assumed_miss));
+  // Another client has created a symbolic link or a special file since the kernel's lookup.
+  if (!options.is_exclusive && has_error(file, ErrorCode::kAlreadyExists)) {
+    if (co_await try_begin_create_retry(request, name))
+      co_return make_error(ErrorCode::kStaleInode);
     co_return co_await serve_create(request, std::move(name), mode, file_info);
   }
   // EEXIST precedes these errors, and the kernel's lookup may have been skipped.
-  if (is_exclusive &&
+  if (options.is_exclusive &&
       (has_error(file, ErrorCode::kReadOnly) || has_error(file, ErrorCode::kAccessDenied) ||
        has_error(file, ErrorCode::kNoSpace) || has_error(file, ErrorCode::kQuotaExceeded))) {
     if (co_await request.get_session()->lookup_entry(credentials, request.get_entry(name)))
@@ -190,20 +177,20 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   const Attributes& attributes = (*file)->get_opened_attributes();
   fuse_entry_param entry = request.register_entry(name, attributes);
   const KernelNodeId node(entry.ino);
-  co_await refresh_opened_pages(state, node, **file, options.open);
+  co_await refresh_opened_pages(request.get_state(), node, **file, options.open);
   if (options.open.truncates) {
     entry.attr.st_size = 0;
     co_await prepare_truncation_reply(request, node, 0, /*holds_inode_lock=*/false);
-  } else if (!(*file)->was_created() || state.nodes.get_node(node).lookup_count > 1) {
+  } else if (!(*file)->was_created() || request.get_state().nodes.get_node(node).lookup_count > 1) {
     entry.attr.st_size = static_cast<off_t>(
         co_await prepare_size_reply(request, node, attributes, /*holds_inode_lock=*/false));
   }
-  state.nodes.get_node(node).creating_thread = request.get_thread_id();
+  request.get_state().nodes.get_node(node).creating_thread = request.get_thread_id();
   register_handle(request, node, std::move(credentials), std::move(*file), file_info);
   record_opened_size(request, node, HandleId(file_info.fh), entry.attr.st_size);
   if (fuse_reply_create(request.take_handle(), &entry, &file_info) != 0) {
-    discard_handle(state, HandleId(file_info.fh));
-    state.nodes.forget_lookups(node, 1);
+    discard_handle(request.get_state(), HandleId(file_info.fh));
+    request.get_state().nodes.forget_lookups(node, 1);
   }
   co_return Status();
 }

@@ -93,9 +93,7 @@ Task<Status> ParentVerifier::verify_parent(Request& request, KernelNodeId id) {
   }
   if (is_parent_known) {
     CO_ASSIGN_OR_RETURN(const bool has_moved, co_await move_dentry(request, id, lock_timeout));
-    // The first attempt of a repeated create has passed this check with the same dentry, and the
-    // kernel would not repeat the call again.
-    if (has_moved || state_.lookups.is_repeating_create(thread_id)) co_return Status();
+    if (has_moved) co_return Status();
   }
 
   // Paths without `..` stay usable if the next request can tell them apart.

@@ -82,7 +82,7 @@ void MountState::transfer_state(auto& archive) {
       is_stopping, requests,
       // These belong to one process.
       options, supervisor, blocking_inspection_pool, inspection_pool, groups, name_service,
-      miss_predictor, monitors);
+      monitors);
   const std::shared_ptr<client::Session> session = sessions.find_current_session();
   archive.transfer_value(*session);
   const auto held_inodes = session->transfer_inodes(archive);

@@ -24,8 +24,7 @@ void RecentLookups::transfer_state(auto& archive) {
 }
 
 void LookupHistory::CreateConflict::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(
-      archive, (name, attributes, observation, end_time, start_node, start_getattr_count));
+  REELFS_TRANSFER_MEMBERS(archive, (name, attributes, end_time, start_node, start_getattr_count));
 }
 
 void LookupHistory::Retry::transfer_state(auto& archive) {
@@ -35,11 +34,9 @@ void LookupHistory::Retry::transfer_state(auto& archive) {
 
 void LookupHistory::ThreadState::transfer_state(auto& archive) {
   REELFS_TRANSFER_MEMBERS(
-      archive,
-      (lookups, missing_name, retry, system_call, rename_call, has_directory_lookup,
-       last_request_time, continues_call, checked_directory, admitted_file, has_assumed_miss,
-       has_stale_reply, consecutive_name_count),
-      create_getattr_node);
+      archive, (lookups, missing_name, retry, system_call, rename_call, has_directory_lookup,
+                last_request_time, continues_call, checked_directory, admitted_file,
+                consecutive_name_count));
 }
 
 void LookupHistory::transfer_state(auto& archive) {

@@ -1,8 +1,4 @@
 // Calls whose lookups the mount answers by itself have the usual results after remote changes.
-#include <sys/inotify.h>
-
-#include <array>
-
 #include "cluster/support/guest_mount_fixture.h"
 #include "cluster/support/mount_semantics_fixture.h"
 
@@ -47,53 +43,6 @@ constexpr auto kRepeatedMissScript = R"sh(
     perl -e '$name = shift; -e "a/$name" and die; system("touch b/$name"); -e "a/$name" or die' $name
   done
 )sh";
-
-// After some creates, mount `a` assumes that the next name is absent too.
-constexpr auto kExistingNameScript = R"sh(
-  chmod 755 .
-  mkdir -m 777 b/out b/out/directory; mkdir -m 755 b/locked
-  for path in out/{truncated,private,target} locked/shared; do echo old >b/$path; done
-  chmod 666 b/locked/shared; chmod 600 b/out/private; ln -s target b/out/link
-  chown 9 b/locked; mkdir -m 755 b/other; echo old >b/other/shared; chmod 666 b/other/shared
-  mkdir b/bound bound; echo old >b/bound/file
-  after_creates() {
-    perl -e 'open(F, ">a/out/new$$-$_") or die $! for 1..$ARGV[0]' $1
-    "${@:2}"
-  }
-  write_as() {
-    perl -e '$> = shift; print open(F, shift) && print(F "new") && close(F) ? "ok" : $!' "$@"
-  }
-  # The kernel refuses these creates without a request.
-  test "$(after_creates 2 write_as 9 '>a/other/shared')" = ok
-  after_creates 2 setpriv --bounding-set -dac_override sh -c 'echo new >a/locked/shared'
-  test "$(cat b/other/shared b/locked/shared)" = newnew
-  mount --bind -o ro a/bound bound
-  after_creates 2 perl -MFcntl -e 'sysopen(F, "bound/file", O_RDONLY | O_CREAT) or die $!'
-  umount bound
-
-  # Each wrong prediction raises the number of creates that the next one needs.
-  test "$(after_creates 2 write_as 0 '>a/out/truncated')$(cat b/out/truncated)" = oknew
-  test "$(after_creates 70 write_as 9 '>a/out/private')$(cat b/out/private)" = "Permission deniedold"
-  test "$(after_creates 200 write_as 0 '>a/out/link')$(cat b/out/target)" = oknew
-  test "$(after_creates 460 write_as 0 '>a/out/directory')" = "Is a directory"
-)sh";
-
-TEST_F(MountSemanticsTest, OpenAfterManyCreatesFindsAnExistingName) {
-  EXPECT_TRUE(run_script(std::string("set -x") + kExistingNameScript));
-}
-
-TEST_F(InspectableGuestMountTest, OpenAfterManyCreatesFindsAnExistingName) {
-  EXPECT_TRUE(run_in_guest(kExistingNameScript));
-}
-
-TEST_F(MountSemanticsTest, OpenOfAnExistingFileAfterCreatesSendsNoCreateEvent) {
-  ASSERT_TRUE(run_script("echo old >b/existing; for name in 1 2 3; do echo >a/$name; done"));
-  const FileDescriptor events(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
-  ASSERT_GE(inotify_add_watch(events.get_value(), get_path("a").c_str(), IN_CREATE), 0);
-  EXPECT_EQ(read_file_text(open_file("a/existing")), "old\n");
-  std::array<char, 4096> buffer{};
-  EXPECT_EQ(get_error_number(read(events.get_value(), buffer.data(), buffer.size())), EAGAIN);
-}
 
 TEST_F(MountSemanticsTest, RenameOfANewFileSeesRemoteChangesOfItsName) {
   EXPECT_TRUE(run_script(std::string("set -x") + kChangedSourceScript));

@@ -89,13 +89,13 @@ TEST_F(MountRequestCountTest, AncestorsOfARenamedFileAreCached) {
 TEST_F(MountRequestCountTest, CreateAndPublishSendNoRedundantLookup) {
   EXPECT_TRUE(
       expect_server_requests(1, "dd if=/dev/null conv=excl status=none of=$directory/empty$run"));
-  for (const char* flags : {"O_EXCL", "O_TRUNC"}) {
-    EXPECT_TRUE(expect_server_requests(4, fmt::format(R"sh(perl -MPOSIX -e '
+  for (const auto& [flags, request_count] : {std::pair("O_EXCL", 4), std::pair("O_TRUNC", 5)}) {
+    EXPECT_TRUE(expect_server_requests(request_count, fmt::format(R"sh(perl -MPOSIX -e '
       $name = shift;
       $file = POSIX::open("$name.tmp", O_WRONLY | O_CREAT | {0});
       POSIX::write($file, "x" x 16384, 16384) && POSIX::close($file) &&
         rename("$name.tmp", $name) or die $!' $directory/{0}$run)sh",
-                                                      flags)));
+                                                                  flags)));
   }
 }
 

@@ -1,0 +1,1 @@
+# Independent test of the checked mode
