@@ -10,3 +10,6 @@
 See the [alternative](../../design/kernel-cache.md#the-stale-access).
 
 **Test.** `CachedDirectoryIsNotWritableWhenTheExportCommandReturns`.
+
+**A hole in the fix.** [A tester](../../reviews/checked-mode.md) exported a renamed directory read-only at its new path. That restricts the mounts of the former path, but the command compared only paths and did not wait.
+It now compares the roots too. `CachedDirectoryIsNotWritableAfterAnExportAtItsNewPath` tests that.

@@ -56,12 +56,20 @@ Status request_export_addition(AdminClient& client, const ExportArguments& argum
   for (const std::string& network : arguments.networks) {
     ASSIGN_OR_RETURN(added.networks.emplace_back(), parse_ip_network(network));
   }
-  const ClusterMap& map = client.get_connection().get_map();
+  const ClusterMap previous_map = client.get_connection().get_map();
+  RETURN_IF_ERROR(client.run_task(admin::add_export(client.get_connection(), added)));
+  // A renamed directory is still exported at its former path, whose mounts the new rules restrict.
+  const auto was_exported = [&](const Export& current) {
+    const auto is_same = [&](const auto& previous) {
+      return previous.path == current.path || previous.root == current.root;
+    };
+    return current.path == added.path &&
+           (std::ranges::any_of(previous_map.exports, is_same) ||
+            std::ranges::any_of(previous_map.former_exports, is_same));
+  };
   const bool may_revoke_writes =
       added.is_read_only &&
-      (std::ranges::count(map.exports, added.path, &Export::path) > 0 ||
-       std::ranges::count(map.former_exports, added.path, &FormerExport::path) > 0);
-  RETURN_IF_ERROR(client.run_task(admin::add_export(client.get_connection(), std::move(added))));
+      std::ranges::any_of(client.get_connection().get_map().exports, was_exported);
   // The margin allows for clock rates that differ by 10%.
   if (may_revoke_writes) std::this_thread::sleep_for(kWriteAccessLifetime * 11 / 10);
   return {};

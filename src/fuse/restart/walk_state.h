@@ -33,10 +33,9 @@ void LookupHistory::Retry::transfer_state(auto& archive) {
 }
 
 void LookupHistory::ThreadState::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(
-      archive, (lookups, missing_name, retry, system_call, rename_call, has_directory_lookup,
-                last_request_time, continues_call, checked_directory, admitted_file,
-                consecutive_name_count));
+  REELFS_TRANSFER_MEMBERS(archive, (lookups, missing_name, retry, system_call, rename_call,
+                                    has_directory_lookup, last_request_time, continues_call,
+                                    checked_directory, admitted_file, consecutive_name_count));
 }
 
 void LookupHistory::transfer_state(auto& archive) {

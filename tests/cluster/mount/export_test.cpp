@@ -237,17 +237,25 @@ TEST_F(MountExportTest, AccessReportsThatAnExportHasBecomeReadOnly) {
   EXPECT_TRUE(run_script("test -w show/fifo; : <>show/fifo"));
 }
 
+constexpr char kRestrictedExportScript[] = R"sh(
+  mkdir -m 777 a/show/shot
+  [[ $path == /show ]] || mv a/show "a$path"
+  # Keeps the attributes cached. Unlike access, it does not ask the servers for write access.
+  perl -e 'until (-e "done") { stat "show/shot"; select undef, undef, undef, 0.002 }' &
+  trap 'touch done; wait' EXIT
+  sleep 2  # The servers lease no directory that has just changed.
+  reelfs export add --config cluster/client.toml --path "$path" --network 127.0.0.1
+  setpriv --reuid 4001 bash -c 'test -x show/shot && test ! -w show/shot'
+)sh";
+
 TEST_F(MountExportTest, CachedDirectoryIsNotWritableWhenTheExportCommandReturns) {
   ASSERT_TRUE(mount_export("--read-write"));
-  EXPECT_TRUE(run_script(R"sh(
-    mkdir -m 777 a/show/shot
-    # Keeps the attributes cached. Unlike access, it does not ask the servers for write access.
-    perl -e 'until (-e "done") { stat "show/shot"; select undef, undef, undef, 0.002 }' &
-    trap 'touch done; wait' EXIT
-    sleep 2  # The servers lease no directory that has just changed.
-    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1
-    setpriv --reuid 4001 bash -c 'test -x show/shot && test ! -w show/shot'
-  )sh"));
+  EXPECT_TRUE(run_script(std::string("path=/show") + kRestrictedExportScript));
+}
+
+TEST_F(MountExportTest, CachedDirectoryIsNotWritableAfterAnExportAtItsNewPath) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  EXPECT_TRUE(run_script(std::string("path=/delivered") + kRestrictedExportScript));
 }
 
 constexpr char kOverlayAccessScript[] = R"sh(
