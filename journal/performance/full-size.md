@@ -80,7 +80,7 @@ with 100 moves/s and a slow worker, the kernel's cache probably costs more than 
 and what does a fault cost there? The first run could not say, because its client machines were saturated. A rehearsal with six servers and an eighth of the mounts first sizes the client machines.
 
 48 servers in six racks, and 9,504 mounts on 96 machines; 100 more mounts moved shots. All are virtual machines with 8 cores on shared hosts, with Linux 7.3 and user-space tunnels.
-The second commit has a [shortcut for creates](assumed-miss.md) that was removed afterwards. The command is `farm --headline --rate 250000 --delete-after 20 --warm-up 40`. **Each column is one run, and the two had different client machines**, because a run costs 90 to 280 core-hours.
+The limits and `fsck` used the same servers. The second commit has a [shortcut for creates](assumed-miss.md) that was removed afterwards. The command is `farm --headline --rate 250000 --delete-after 20 --warm-up 40`. **Each column is one run, and the two had different client machines**, because their client machines cost 60 to 200 core-hours. Everything together used 811.
 
 ### The rehearsal
 
@@ -163,7 +163,7 @@ Three mounts on one more machine ran `task --headline` for 40 s at a time, again
 | 3005b7f4 | 23.1 | 7.1 |
 | d25d01bf | 28.0 | 3.8 |
 
-Beside the first run, 3005b7f4 took 35.1 and 11.7 s. **The faster first launch of the loopback with a delay did not show here.** Its phases have the proportions of a launch without a prefetch.
+Beside the first run, 3005b7f4 took 35.1 and 11.7 s. Beside only `fsck`, the first task took 12.2 s, and 10.7 s with 3005b7f4. **The faster first launch of the loopback with a delay did not show here.** Its phases have the proportions of a launch without a prefetch.
 A guess, not tested: a path walk takes milliseconds on these machines, which counts as think time, so no burst begins.
 
 ### The limits
@@ -184,7 +184,13 @@ In the last run, compaction took two to three cores on the sampled nodes. Leader
 
 ### `fsck`
 
-It was still running.
+It was **clean**, and took 550 s for 917,948,102 inodes, 1,925 replicas and 145,202 chunks. Render tasks ran beside its first minutes, and left 44,063 suspects.
+
+| Phase | The tree | The suspects | Blocks | Usage | Replicas | File data |
+|---|---|---|---|---|---|---|
+| Seconds | 199 | 197 | 28 | 86 | 36 | 4 |
+
+The first pass over the tree read about 22 million rows per second, against 1.17 million in the first run. The goal of 5 minutes is missed.
 
 ### What stands in the way
 

@@ -33,6 +33,7 @@ The cost: a client that waits most of the time, as in an overload, is in a burst
 
 ## What remains
 
+- **On separate machines the first task was no faster:** 12.2 s against 10.7, and 28 against 23 [beside the farm](full-size.md#render-tasks-beside-it). The cause is not traced.
 - A warm task takes 1.4 s at this round trip, of which 0.8 s are 40 appended log lines, four frames and 64 tiles. Each is one or two round trips.
 - The first five packages precede the burst, and cost six serial requests each.
 - On three nodes a launch is busy enough to send `opendir` directly to each directory's leader, whose lane has read no pointer. That is the probable source of the remaining searches.
