@@ -49,6 +49,7 @@ AddressManager::AddressManager(Options options, NodeId node, rpc::Endpoint& endp
 }
 
 void AddressManager::set_map(const ClusterMap& map) {
+  feature_version_ = map.feature_version;
   Ring ring(map);
   if (ring == ring_) return;
   const std::vector<NodeId> nodes = ring.list_neighbors(node_);
@@ -175,7 +176,9 @@ Task<> AddressManager::probe_clients(ProbeProtocol protocol, ReachabilityMonitor
         protocol == ProbeProtocol::kIcmp || !report_.reachability.silent_hosts.empty();
     std::vector<Ipv4Address> hosts =
         monitor.select_probed_hosts(report_, list_reports(), needs_sample);
-    if (protocol == ProbeProtocol::kIcmp) {
+    const bool detects_partial_loss =
+        protocol == ProbeProtocol::kIcmp && feature_version_ >= kFeatureVersion5;
+    if (detects_partial_loss) {
       std::ranges::copy(partial_loss_.select_probed_hosts(report_, list_reports()),
                         std::back_inserter(hosts));
       std::ranges::sort(hosts);
@@ -192,7 +195,7 @@ Task<> AddressManager::probe_clients(ProbeProtocol protocol, ReachabilityMonitor
       spdlog::warn("NFS clients such as {} answer another node, but not this one",
                    format_ipv4_address(current.silent_hosts.front()));
     }
-    if (protocol == ProbeProtocol::kIcmp)
+    if (detects_partial_loss)
       record_partial_loss(partial_loss_.finish_round(answered_hosts, list_reports()));
   }
 }

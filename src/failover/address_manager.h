@@ -103,6 +103,7 @@ class AddressManager {
   CloseConnections close_connections_;
   ClusterObserver cluster_;
   std::optional<Ring> ring_;
+  FeatureVersion feature_version_;
   std::optional<TimePoint> quorum_start_time_;
   TimePoint next_warning_time_;
   HolderReport report_;

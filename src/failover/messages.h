@@ -43,7 +43,7 @@ struct HolderReport {
   std::vector<AddressReport> addresses;
   ClientReachability reachability;
   ClientReachability arp_reachability;
-  // See PartialLossMonitor.
+  // See PartialLossMonitor. This and is_fallback require feature version 5.
   ClientReachability partial_reachability;
   // Set instead of is_eligible while the node has lost some of its clients. Every eligible
   // candidate is then a better one.

@@ -42,6 +42,8 @@ struct HostOptions {
   std::function<bool()> is_demoted = [] { return false; };
   // Called in each tick, with the time by which it is late.
   std::function<void(Duration)> on_tick_delay = [](Duration) {};
+  // False while a peer may run a release that cannot decode Heartbeat::send_time.
+  std::function<bool()> may_send_heartbeat_times = [] { return true; };
   // See DowntimeMarker.
   Disk* volatile_disk = nullptr;
 };

@@ -20,7 +20,7 @@ struct RelayRequest {
   Bytes payload;
   Duration timeout{};
   // Uses a connection of its own, and gives kTimeout if the destination's host accepts that but
-  // does not answer. Earlier releases ignore this.
+  // does not answer. Requires feature version 5.
   bool needs_new_connection = false;
 };
 

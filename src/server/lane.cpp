@@ -145,6 +145,9 @@ void Lane::start_metadata_services() {
   const auto record_tick_delay = [this](Duration delay) {
     if (delay >= kMinimumLoopLag) loop_lag_ += delay;
   };
+  const auto may_send_heartbeat_times = [this] {
+    return map_holder_.get_map().feature_version >= kFeatureVersion5;
+  };
   storage::ReplicaSet& replicas = replicas_.emplace(
       *context_.storage, endpoint_,
       raft::HostOptions{.node = options.node,
@@ -159,6 +162,7 @@ void Lane::start_metadata_services() {
                         .is_partly_connected = [this] { return is_node_partly_connected(); },
                         .is_demoted = [this] { return is_demoted_; },
                         .on_tick_delay = record_tick_delay,
+                        .may_send_heartbeat_times = may_send_heartbeat_times,
                         .volatile_disk = &context_.process.get_volatile_disk()});
   replicas.add_observer({.on_gained = [this](const auto&) { ++won_election_count_; }});
   metadata_service_.emplace(replicas, router_, directory_router_, chunk_client_, options.metadata);

@@ -23,8 +23,9 @@ size_t get_unreachable_node_limit(size_t node_count) {
 }
 
 // True if the node behind `relay` cannot call `node` on its open connection, or on a new one.
-Task<bool> is_call_failing(rpc::Channel& relay, const NodeInfo& node) {
+Task<bool> is_call_failing(rpc::Channel& relay, const NodeInfo& node, FeatureVersion version) {
   for (const bool needs_new_connection : {false, true}) {
+    if (needs_new_connection && version < kFeatureVersion5) break;
     const auto result =
         co_await relay.call(rpc::RelayRequest{node.address, GetSupportedVersionRequest::kMethod,
                                               Bytes(encode_value(GetSupportedVersionRequest())),
@@ -81,9 +82,10 @@ rpc::Channel& UnreachableNodeDetector::get_channel(const NodeInfo& node) const {
 Task<bool> UnreachableNodeDetector::confirm_call_failure(const NodeInfo& node,
                                                          const std::vector<NodeInfo>& relays) {
   const GetSupportedVersionRequest request;
+  const FeatureVersion version = router_.get_map().feature_version;
   // The leader of the controller needs no connection to its own node.
   const NodeInfo own_node = *router_.get_map().find_node(router_.get_own_node());
-  if (node.id == own_node.id || !co_await is_call_failing(get_channel(own_node), node))
+  if (node.id == own_node.id || !co_await is_call_failing(get_channel(own_node), node, version))
     co_return false;
   bool is_confirmed = false;
   const size_t first_index = next_relay_index_++;
@@ -93,7 +95,7 @@ Task<bool> UnreachableNodeDetector::confirm_call_failure(const NodeInfo& node,
     rpc::Channel& channel = get_channel(relay);
     const auto relay_version = co_await channel.call(request, kReachabilityProbeTimeout);
     if (!relay_version) continue;
-    if (!co_await is_call_failing(channel, node)) co_return false;
+    if (!co_await is_call_failing(channel, node, version)) co_return false;
     is_confirmed = true;
   }
   co_return is_confirmed;

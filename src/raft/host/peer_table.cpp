@@ -153,7 +153,8 @@ void PeerTable::finish_tick() {
     if (!peer.is_watched && tick_ >= peer.answer_end_tick) continue;
     peer.batch.heartbeat = {peer.led_groups.digest, peer.followed_groups.digest, peer.is_watched,
                             peer.call_failure_ticks >= kCallFailureTicks};
-    peer.round_trip.write_times(*peer.batch.heartbeat, get_loop().get_time());
+    if (options_.may_send_heartbeat_times())
+      peer.round_trip.write_times(*peer.batch.heartbeat, get_loop().get_time());
     mark_queued(node, peer);
   }
 }

@@ -30,7 +30,7 @@ struct Heartbeat {
   bool requests_heartbeats = false;
   // True if the sender's metadata connection to the recipient has not worked for kCallFailureTicks.
   bool has_failed_calls = false;
-  // In milliseconds of the sender's monotonic clock. 0 from earlier releases.
+  // In milliseconds of the sender's monotonic clock. Both are 0 below feature version 5.
   uint64_t send_time = 0;
   // The recipient's latest send_time plus the time for which the sender held it, or 0.
   uint64_t echoed_time = 0;

@@ -22,6 +22,7 @@ constexpr Duration kSettleTime = AddressManager::kEligibilityDelay + 2s;
 
 ClusterMap make_map(size_t node_count, size_t nodes_per_domain = 1) {
   ClusterMap map;
+  map.feature_version = kNewestFeatureVersion;
   for (NodeId node; node.value < node_count; node = node.get_next()) {
     map.nodes.push_back({node, fmt::format("node{}:1", node),
                          fmt::format("rack{}", node.value / nodes_per_domain)});
@@ -264,6 +265,34 @@ TEST_F(AddressManagerTest, NodeYieldsItsAddressesWhileItCannotReachOneOfManyClie
   get_network(0).unreachable_hosts.clear();
   simulator_.run_for(kSettleTime);
   EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
+}
+
+TEST_F(AddressManagerTest, ReportHasTheEncodingOfVersion4BelowFeatureVersion5) {
+  struct Version4HolderReport {
+    uint64_t version = 0;
+    bool is_eligible = false;
+    std::vector<AddressReport> addresses;
+    ClientReachability reachability;
+    ClientReachability arp_reachability;
+  };
+  rpc::Endpoint endpoint(simulator_.get_test_process().get_network(), {});
+  const auto can_version_4_decode_reports = [&](FeatureVersion version) {
+    ClusterMap map = make_map(kNodeCount);
+    map.feature_version = version;
+    for (const size_t node : {0, 1, 2})
+      call_manager(node, [map](auto& manager) { manager.set_map(map); });
+    connect_hosts(0, 10);
+    get_network(0).unreachable_hosts = {Ipv4Address(1005)};
+    simulator_.run_for(20s);
+    return std::ranges::all_of(map.nodes, [&](const NodeInfo& node) {
+      rpc::Channel& channel =
+          endpoint.get_channel(node.address, LaneIndex(), rpc::TrafficClass::kConsensus);
+      const auto report = simulator_.run_task(channel.call(GetHolderReportRequest(), 1s));
+      return decode_value<Version4HolderReport>(encode_value(report.value().value())).has_value();
+    });
+  };
+  EXPECT_TRUE(can_version_4_decode_reports(kFeatureVersion4));
+  EXPECT_FALSE(can_version_4_decode_reports(kFeatureVersion5));
 }
 
 TEST_F(AddressManagerTest, ClientsThatNoNodeReachesMoveNoAddressAndHideNoOther) {
