@@ -41,3 +41,5 @@ Independent checks, outside suites, and leads from reading.
 - [Independent test of import, the trash and quotas at their limits](operator-tools-at-limits.md)
 - [The reproduction scripts of f4194b65, run on 2c1870f8](scripts-of-f4194b65-on-version-5.md)
 - [Review of ten replaced tests](replaced-tests-of-version-5.md)
+- [Review of the changed tests and of replicated state, 3005b7f4 to 02f059bf](changed-tests-and-gates.md)
+- [Review of `--kernel-cache-mode checked`](checked-mode.md)

@@ -62,3 +62,4 @@
 - [Handshakes of 3,000 clients outlast an overload, and sessions expire (open)](handshake-storm-outlasts-overload.md)
 - [Each lock call on a file took time in proportion to its holders and waiters](locks-of-one-file-are-quadratic.md)
 - [A queue of thousands of changes for one name or inode stopped draining](queue-for-one-name-collapses.md)
+- [Three appended fields broke the rolling upgrade](appended-fields-break-upgrade.md)

@@ -208,19 +208,21 @@ class PrivateWalkTest(SquashedMountTest):
 
     def test_names_stay_uncached_until_a_thread_that_was_not_refused_exits(self):
         # The first call sends a getattr, and the second at least a read of the ACL.
-        for mode, call in [(0o700, "stat"), (0o770, "listdir")]:
-            self.make_private_tree(call)
-            (self.remote / call).chmod(mode)
-            self.wait_until_owner_finds_cached(f"{call}/shot/cache")
-            program = f"import os, sys\ntry: os.{call}(sys.argv[1])\nexcept PermissionError: pass\nprint(flush=True); input()"
-            with subprocess.Popen([sys.executable, "-c", program, self.local / call], stdin=subprocess.PIPE,
+        for mode, call in [(0o700, "stat"), (0o770, "listdir")] + [(0o770, "stat")] * (MODE == "full"):
+            top = f"{call}{mode:o}"
+            self.make_private_tree(top)
+            (self.remote / top).chmod(mode)
+            self.wait_until_owner_finds_cached(f"{top}/shot/cache")
+            errors = "PermissionError" if call == "listdir" else "()"
+            program = f"import os, sys\ntry: os.{call}(sys.argv[1])\nexcept {errors}: pass\nprint(flush=True); input()"
+            with subprocess.Popen([sys.executable, "-c", program, self.local / top], stdin=subprocess.PIPE,
                                   stdout=subprocess.PIPE) as process:
                 process.stdout.readline()
-                results = {self.is_cached(f"{call}/shot/cache", USER, GROUP, check_count=1) for _ in iterate_until_leased()}
+                results = {self.is_cached(f"{top}/shot/cache", USER, GROUP, check_count=1) for _ in iterate_until_leased()}
                 process.communicate(b"\n")
             if CACHES_ATTRIBUTES:
                 self.assertEqual(results, {False})
-            self.wait_until_owner_finds_cached(f"{call}/shot/cache")
+            self.wait_until_owner_finds_cached(f"{top}/shot/cache")
 
     def test_capability_holder_keeps_the_rights_of_its_group(self):
         shot = self.make_private_tree("show", group=GROUP + 10)
