@@ -14,4 +14,6 @@
 
 **Fix.** The fields keep their defaults below feature version 5, so the codec omits them. Until then, timeouts do not adapt to congestion, the loss of only some clients moves no address, and probes use only open connections.
 
-**Tests.** `PeerTableTest.HeartbeatHasTheEncodingOfVersion4UntilTimesMayBeSent`, `AddressManagerTest.ReportHasTheEncodingOfVersion4BelowFeatureVersion5`, `UnreachableNodeDetectorTest.RequestsNoNewConnectionBelowFeatureVersion5`, and `scripts/check-upgrade f4194b65`.
+**Tests.** `PeerTableTest.HeartbeatHasTheEncodingOfVersion4UntilTimesMayBeSent`, `AddressManagerTest.ReportHasTheEncodingOfVersion4BelowFeatureVersion5`, `UnreachableNodeDetectorTest.RequestsNoNewConnectionBelowFeatureVersion5`.
+
+**On real processes.** One of three idle f4194b65 nodes was upgraded, in one run per build. After 25 s it led 0 shards without the heartbeat's gate, and its 8 with it. `scripts/check-upgrade` with three nodes passes with and without that gate, so it does not detect this mistake.
