@@ -136,7 +136,9 @@ TEST_F(NfsReclaim, TemporaryMountKeepsTheUnlockedFilesReclaimable) {
   evict_client();
   EXPECT_EQ(count_rows(), 1);
   nfs_.start_reclaim();
-  EXPECT_EQ(reclaim_file(file), NfsStatus::kOk);
+  // Only a row lets this user write.
+  nfs_.user = 1000;
+  EXPECT_EQ(reclaim_file(file, kNfsShareWrite), NfsStatus::kOk);
 }
 
 TEST_F(NfsReclaim, ModeOfAnOpenFileDoesNotPreventItsReclaim) {
@@ -221,7 +223,9 @@ TEST_F(NfsReclaim, LaterEvictionsDoNotProlongARow) {
   simulator_.run_for(2min);
   EXPECT_EQ(count_rows(), 1);
   nfs_.start_reclaim();
-  EXPECT_EQ(reclaim_file(second), NfsStatus::kOk);
+  // Only a row lets this user write.
+  nfs_.user = 1000;
+  EXPECT_EQ(reclaim_file(second, kNfsShareWrite), NfsStatus::kOk);
 }
 
 TEST_F(NfsReclaim, FormerHolderCannotWriteThroughANewOpen) {
@@ -332,6 +336,17 @@ TEST_F(NfsReclaim, KnownIssueFormerHolderCannotWriteBeforeItsReclaim) {
   nfs_.start_session();
   const NfsStatus status = try_write(nfs_.open_file("file"));
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, NfsStatus::kOk), "status");
+}
+
+// The check is expected to fail, because only an open holds a file that another machine removed.
+TEST_F(NfsReclaim, KnownIssueFileRemovedByAnotherMachineOutlastsAnExpiry) {
+  OpenedFile file = nfs_.open_file("file");
+  remove_natively("file");
+  evict_client();
+  simulator_.run_for(2min);
+  nfs_.start_reclaim();
+  const NfsStatus status = reclaim_file(file);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, NfsStatus::kOk), "status");
 }
 
 TEST_F(NfsReclaim, RemovedOpenFileOutlastsAnExpiry) {
