@@ -13,3 +13,4 @@
 - [A test in the Linux guest times out without any output](guest-hangs-silently.md)
 - [A test delayed a fill instead of its own reply](delay-selects-a-fill.md)
 - [The tests did not install `mount.nfs`](nfs-common-is-not-installed.md)
+- [A node served a request after the test had stopped it](stopped-node-serves-request.md)

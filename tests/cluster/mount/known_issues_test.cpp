@@ -130,7 +130,11 @@ class MountKnownRaceTest : public MountOpenFilesTest {
         threads->create(sub { sleep })->detach();
         chdir("c") && open(F, "<frame") or die $!;
         stat("frame"), select(undef, undef, undef, 0.05) for 1..40;
-        kill("STOP", $ENV{node_pid}); print "\n"; eval $ENV{call}')
+        kill("STOP", $ENV{node_pid});
+        # The threads of the node run until one of them has been scheduled to take the signal.
+        select(undef, undef, undef, 0.001)
+          while grep { open(S, "<", $_) && <S> !~ /\) T / } glob("/proc/$ENV{node_pid}/task/*/stat");
+        print "\n"; eval $ENV{call}')
       job_pid=$!
       read -r _ <&3
       sleep 0.2
