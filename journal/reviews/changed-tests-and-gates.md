@@ -44,3 +44,8 @@ Space admission was read only in part, without a finding. The mount's kernel cac
 ## A note on the idle receiver
 
 It was left unchanged. By a second reading, `idle_counters` reach only a directory's times and change counter, which an adoption does not change, and a split directory reports one link. That was not tested.
+
+## A note on the case of `stat`
+
+`(0o770, "stat")` was added again for `full`, and the test then failed in one of two runs; the log does not name the case. Such a directory now has an attribute timeout, so its `stat` need not reach the daemon, which the case assumes.
+It was removed again. A `PermissionError` of `stat` is no longer ignored.

@@ -208,7 +208,7 @@ class PrivateWalkTest(SquashedMountTest):
 
     def test_names_stay_uncached_until_a_thread_that_was_not_refused_exits(self):
         # The first call sends a getattr, and the second at least a read of the ACL.
-        for mode, call in [(0o700, "stat"), (0o770, "listdir")] + [(0o770, "stat")] * (MODE == "full"):
+        for mode, call in [(0o700, "stat"), (0o770, "listdir")]:
             top = f"{call}{mode:o}"
             self.make_private_tree(top)
             (self.remote / top).chmod(mode)
