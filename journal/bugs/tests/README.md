@@ -14,3 +14,4 @@
 - [A test delayed a fill instead of its own reply](delay-selects-a-fill.md)
 - [The tests did not install `mount.nfs`](nfs-common-is-not-installed.md)
 - [A node served a request after the test had stopped it](stopped-node-serves-request.md)
+- [Three nodes did not start in an emulated guest](emulated-guest-starts-no-cluster.md)

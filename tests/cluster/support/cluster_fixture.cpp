@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
 
 #include "cli/local_cluster/creation.h"
 #include "cli/local_cluster/server_process.h"
@@ -38,10 +39,13 @@ ClusterFixture::Outcome ClusterFixture::expect_failure(const std::string& script
 }
 
 ClusterFixture::Outcome ClusterFixture::start_cluster(size_t node_count) const {
-  // The lane counts are those of a large machine, whatever CPUs the test has.
-  constexpr size_t kCoreCount = 32;
+  // The lane counts are those of a large machine, whatever CPUs the test has. But an emulated guest
+  // is too slow to start several nodes with so many lanes.
+  // NOLINTNEXTLINE(concurrency-mt-unsafe)
+  const bool is_small = node_count > 1 && std::getenv("REELFS_TEST_IS_GUEST") != nullptr;
+  const size_t core_count = is_small ? 2 : 32;
   const controller::ClusterSpecification specification =
-      cli::size_local_cluster({.node_count = node_count}, kCoreCount, /*memory_bytes=*/0)
+      cli::size_local_cluster({.node_count = node_count}, core_count, /*memory_bytes=*/0)
           .specification;
   return run_script(fmt::format(
       "reelfs cluster start --directory cluster --nodes {} --metadata-lanes {} --data-lanes {}",

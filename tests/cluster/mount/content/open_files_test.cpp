@@ -179,7 +179,7 @@ class MountOlderKernelTest : public LinuxGuestFixture {
     EXPECT_TRUE(run_script(fmt::format(R"sh(
       "$SOURCE_DIRECTORY"/tests/cluster/run-in-linux-guest --memory 2048 sh -ec '
         modprobe fuse
-        TMPDIR=/mnt "{}" --gtest_filter="{}"'
+        REELFS_TEST_IS_GUEST=1 TMPDIR=/mnt "{}" --gtest_filter="{}"'
     )sh",
                                        std::filesystem::read_symlink("/proc/self/exe").native(),
                                        absl::StrJoin(names, ":")),
