@@ -78,6 +78,8 @@ Status start_daemon(const DaemonFunction& function) {
   if (child < 0) return make_system_error("fork", "the daemon");
   if (child == 0) {
     read_end = FileDescriptor();
+    // They can hold the caller's locks and pipes, and keep other mounts busy.
+    close_other_descriptors({STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO, write_end.get_value()});
     run_daemon(function, std::move(write_end));
   }
   write_end = FileDescriptor();

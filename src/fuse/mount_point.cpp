@@ -68,9 +68,10 @@ std::optional<std::string> find_mount_table_line(dev_t device) {
 }
 
 Result<std::string> prepare_mount_point(const std::string& mount_point) {
-  // With a final slash, the resolution would need an answer of the daemon.
+  // With a final slash or dot, the resolution would need an answer of the daemon.
   std::string trimmed_path = mount_point;
-  while (trimmed_path.size() > 1 && trimmed_path.ends_with('/')) trimmed_path.pop_back();
+  while (trimmed_path.size() > 1 && (trimmed_path.ends_with('/') || trimmed_path.ends_with("/.")))
+    trimmed_path.pop_back();
   std::error_code error;
   const std::filesystem::path path = std::filesystem::canonical(trimmed_path, error);
   if (error) return make_system_error("use the mount point", mount_point, error.value());

@@ -100,15 +100,6 @@ struct SupervisorFiles {
   int fill_timer;
 };
 
-// close_range needs Linux 5.9.
-void close_other_descriptors(std::initializer_list<int> kept_descriptors) {
-  const int last_descriptor = std::max(kept_descriptors);
-  for (int descriptor = 0; descriptor < last_descriptor; ++descriptor) {
-    if (std::ranges::count(kept_descriptors, descriptor) == 0) close(descriptor);
-  }
-  closefrom(last_descriptor + 1);
-}
-
 // Runs in the child of a process with threads, so it must not allocate.
 [[noreturn]] void run_supervisor(SupervisorFiles files, SupervisorMemory& memory,
                                  const FenceProcess& fence_process) {

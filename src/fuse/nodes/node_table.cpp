@@ -63,7 +63,7 @@ KernelNodeId NodeTable::add_lookup(const KernelName& name, const Attributes& att
         (file.lookup_count > 1 && file.last_file_name.parent != name.parent);
     file.may_have_other_dentry |= file.lookup_count > 1 && file.last_file_name != name;
     file.held_inode.reset();
-    file.last_file_name = name;
+    set_file_name(*id, name);
     remove_name(name);
   }
   return *id;
@@ -109,6 +109,15 @@ void NodeTable::invalidate_snapshot(SnapshotTag tag) {
     node.has_reused_tag = true;
     remove_from_indexes(KernelNodeId(id));
   }
+}
+
+void NodeTable::set_file_name(KernelNodeId id, const KernelName& name) {
+  KernelName& last_name = get_node(id).last_file_name;
+  if (last_name != name) {
+    erase_if_mapped_to(files_by_name_, last_name, id);
+    last_name = name;
+  }
+  files_by_name_[name] = id;
 }
 
 void NodeTable::apply_removal(const ResolvedName& entry) {
@@ -345,7 +354,10 @@ void NodeTable::remove_former_locations(KernelNodeId id, std::optional<KernelNod
 void NodeTable::remove_from_indexes(KernelNodeId id) {
   const KernelNode& node = get_node(id);
   erase_if_mapped_to(ids_by_inode_, node.inode, id);
-  if (!node.directory) return;
+  if (!node.directory) {
+    erase_if_mapped_to(files_by_name_, node.last_file_name, id);
+    return;
+  }
   erase_if_mapped_to(directories_by_previous_name_, node.directory->previous_location, id);
   erase_if_mapped_to(directories_by_name_, node.directory->location, id);
   remove_former_locations(id, std::nullopt);

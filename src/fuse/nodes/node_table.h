@@ -158,7 +158,7 @@ struct KernelNode {
   // Its snapshot was deleted, and `inode` now belongs to another.
   bool has_reused_tag = false;
   bool has_had_entry_timeout = false;
-  // Unused for a directory.
+  // Unused for a directory. Only NodeTable::set_file_name changes it.
   KernelName last_file_name;
   // It has had several links, or a lookup has found it outside the parent of last_file_name.
   bool may_have_other_parent = false;
@@ -206,6 +206,11 @@ class NodeTable {
   void invalidate_snapshot(SnapshotTag tag);
   // Records that `name` refers to no directory.
   void remove_name(const KernelName& name) { directories_by_name_.erase(name); }
+  void set_file_name(KernelNodeId id, const KernelName& name);
+  // True if the kernel has a file that was last seen at `name`, even without a dentry.
+  [[nodiscard]] bool has_file_at(const KernelName& name) const {
+    return files_by_name_.contains(name);
+  }
   // These mirror a change that the kernel has made itself. An unknown directory is taken from the
   // last lookup of its name by any thread. The kernel disables a deleted node, so no lookup returns
   // that again.
@@ -278,6 +283,7 @@ class NodeTable {
   absl::flat_hash_map<InodeId, KernelNodeId> ids_by_inode_;
   absl::flat_hash_map<KernelName, KernelNodeId> directories_by_name_;
   absl::flat_hash_map<KernelName, KernelNodeId> directories_by_previous_name_;
+  absl::flat_hash_map<KernelName, KernelNodeId> files_by_name_;
   KernelNodeId last_alias_id_ = kBoundRootNode;
   RenameCount rename_count_;
   MoveHandler on_move_;

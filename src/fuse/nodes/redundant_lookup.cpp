@@ -34,7 +34,8 @@ Task<bool> is_lookup_redundant(Request& request, const KernelName& name) {
   }
   // With RENAME_NOREPLACE, EEXIST precedes the permission checks.
   // The kernel must know which directory a directory replaces; see lookup_history.h.
-  co_return call.is_rename() && call.may_delete_directory() &&
+  // It must also know a replaced file that an inotify watch keeps without a dentry.
+  co_return call.is_rename() && call.may_delete_directory() && !state.nodes.has_file_at(name) &&
       state.nodes.find_file(state.lookups.find_rename_source(thread_id, name)) &&
       KernelStack(read_kernel_stack(thread_id)).is_lookup_outside_walk();
 }

@@ -220,9 +220,9 @@ Task<Status> serve_rename(Request& request, KernelName source, KernelName destin
                                          lookups.resolve_name(destination),
                                          mode == RenameMode::kExchange);
   if (const auto file = request.get_state().nodes.find_file(source_inode))
-    request.get_state().nodes.get_node(*file).last_file_name = destination;
+    request.get_state().nodes.set_file_name(*file, destination);
   if (const auto file = request.get_state().nodes.find_file(exchanged_inode))
-    request.get_state().nodes.get_node(*file).last_file_name = source;
+    request.get_state().nodes.set_file_name(*file, source);
   std::vector<KernelNodeId> moved_ids;
   for (const KernelName* name : {&source, &destination}) {
     const std::optional<KernelNodeId> id = request.get_state().nodes.find_directory(*name);

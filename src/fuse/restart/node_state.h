@@ -69,10 +69,11 @@ void KernelNode::transfer_state(auto& archive) {
 }
 
 void NodeTable::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive,
-                          (nodes_, ids_by_inode_, directories_by_name_,
-                           directories_by_previous_name_, last_alias_id_, rename_count_),
-                          on_move_);
+  REELFS_TRANSFER_MEMBERS(
+      archive,
+      (nodes_, ids_by_inode_, directories_by_name_, directories_by_previous_name_, files_by_name_,
+       last_alias_id_, rename_count_),
+      on_move_);
 }
 
 }  // namespace reelfs::fuse

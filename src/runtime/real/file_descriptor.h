@@ -2,7 +2,9 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <initializer_list>
 #include <string_view>
 #include <system_error>
 #include <utility>
@@ -33,6 +35,15 @@ class FileDescriptor {
  private:
   int value_ = -1;
 };
+
+// Does not allocate. close_range needs Linux 5.9.
+inline void close_other_descriptors(std::initializer_list<int> kept_descriptors) {
+  const int last_descriptor = std::max(kept_descriptors);
+  for (int descriptor = 0; descriptor < last_descriptor; ++descriptor) {
+    if (std::ranges::count(kept_descriptors, descriptor) == 0) close(descriptor);
+  }
+  closefrom(last_descriptor + 1);
+}
 
 // Returns the error "cannot <action> <subject>: <description of error_number>".
 inline tl::unexpected<Error> make_system_error(std::string_view action, std::string_view subject,

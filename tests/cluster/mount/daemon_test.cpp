@@ -216,6 +216,31 @@ TEST_F(MountDaemonTest, MountsWithClosedStandardStreams) {
   )sh"));
 }
 
+TEST_F(MountSemanticsTest, DeadMountIsReplacedThroughAPathThatEndsInADot) {
+  const Outcome outcome = run_script(R"sh(
+    mkdir c
+    reelfs mount --config cluster/client.toml --foreground c &>c.log &
+    trap 'umount -lc c' EXIT
+    until mountpoint -q c; do kill -0 $!; sleep 0.05; done
+    kill -KILL $!
+    wait $! || true
+    while stat -f c &>/dev/null; do sleep 0.05; done
+    reelfs mount --config cluster/client.toml c/./
+    touch c/frame; test -e b/frame
+  )sh");
+  EXPECT_TRUE(outcome);
+}
+
+TEST_F(MountSemanticsTest, DaemonKeepsNoDescriptorOfItsCaller) {
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir c
+    trap 'umount -l c' EXIT
+    (exec 3>low.lock 200>high.lock; flock 3; flock 200; reelfs mount --config cluster/client.toml c)
+    flock --nonblock low.lock true
+    flock --nonblock high.lock true
+  )sh"));
+}
+
 // The script's process group stands for the automounter. A process of another group would wait for
 // its answer.
 TEST_F(GuestMountTest, MountsOnAnAutofsTrigger) {

@@ -3,6 +3,9 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 
+#include <fstream>
+#include <sstream>
+
 #include "cluster/support/guest_mount_fixture.h"
 #include "cluster/support/mount_open_files_fixture.h"
 #include "cluster/support/starved_reader.h"
@@ -34,18 +37,17 @@ TEST_F(MountKnownIssueTest, FallocateReservesSpace) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(attributes.st_blocks * 512, 1 << 20), "st_blocks");
 }
 
-TEST_F(MountKnownIssueTest, DeadMountIsReplacedThroughAPathThatEndsInADot) {
-  const Outcome outcome = run_script(R"sh(
-    mkdir c
-    reelfs mount --config cluster/client.toml --foreground c &>c.log &
-    trap 'umount -lc c' EXIT
-    until mountpoint -q c; do kill -0 $!; sleep 0.05; done
-    kill -KILL $!
-    wait $! || true
-    while stat -f c &>/dev/null; do sleep 0.05; done
-    reelfs mount --config cluster/client.toml c/.
-  )sh");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "cannot use the mount point c/.");
+// Like the buffers of many drivers, the page [vvar] is mapped with VM_PFNMAP.
+TEST_F(MountKnownIssueTest, WriteOnlyDescriptorAcceptsABufferInDeviceMemory) {
+  std::ifstream maps("/proc/self/maps");
+  std::string line;
+  while (std::getline(maps, line) && !line.ends_with("[vvar]")) {
+  }
+  void* buffer = nullptr;
+  ASSERT_TRUE(std::istringstream(line) >> buffer);
+  ASSERT_EQ(write(open_file("a/frame", O_RDWR | O_CREAT).get_value(), buffer, 8), 8);
+  const ssize_t written_size = write(open_file("a/frame", O_WRONLY).get_value(), buffer, 8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(written_size, 8), "written_size");
 }
 
 // Without a cache, the mount sends no request for the directory before the servers reclaim it.

@@ -1,4 +1,7 @@
 // Calls whose lookups the mount answers by itself have the usual results after remote changes.
+#include <gtest/gtest-spi.h>
+#include <sys/inotify.h>
+
 #include "cluster/support/guest_mount_fixture.h"
 #include "cluster/support/mount_semantics_fixture.h"
 
@@ -50,6 +53,31 @@ TEST_F(MountSemanticsTest, RenameOfANewFileSeesRemoteChangesOfItsName) {
 
 TEST_F(MountSemanticsTest, MissIsNotReusedByTheNextCall) {
   EXPECT_TRUE(run_script(kRepeatedMissScript));
+}
+
+// A remount drops the unused dentries, but a watch keeps its inode.
+TEST_F(MountSemanticsTest, RenameOverAWatchedFileWithoutADentrySendsAnEvent) {
+  ASSERT_TRUE(run_script("touch a/created a/renamed.tmp; mv a/renamed.tmp a/renamed"));
+  for (const std::string name : {"a/created", "a/renamed"}) {
+    const FileDescriptor watcher(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+    ASSERT_GE(inotify_add_watch(watcher.get_value(), get_path(name).c_str(), IN_DELETE_SELF), 0);
+    ASSERT_TRUE(run_script("mount -i -o remount a; echo new >a/scene.tmp"));
+    ASSERT_EQ(rename(get_path("a/scene.tmp").c_str(), get_path(name).c_str()), 0);
+    inotify_event event = {};
+    EXPECT_EQ(read(watcher.get_value(), &event, sizeof(event)), sizeof(event)) << name;
+    EXPECT_EQ(event.mask, IN_DELETE_SELF) << name;
+  }
+}
+
+TEST_F(MountSemanticsTest, KnownIssueRenameOverAnotherLinkOfAWatchedFileSendsAnEvent) {
+  ASSERT_TRUE(run_script("touch b/scene; ln b/scene b/link"));
+  const FileDescriptor watcher(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  ASSERT_GE(inotify_add_watch(watcher.get_value(), get_path("a/scene").c_str(), IN_ATTRIB), 0);
+  ASSERT_TRUE(run_script("echo new >a/link.tmp"));
+  ASSERT_EQ(rename(get_path("a/link.tmp").c_str(), get_path("a/link").c_str()), 0);
+  inotify_event event = {};
+  const ssize_t event_size = read(watcher.get_value(), &event, sizeof(event));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(event_size, 0), "event_size");
 }
 
 TEST_F(GuestMountTest, RedundantLookupsHideNoRemoteChange) {
