@@ -89,6 +89,8 @@ struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   // last truncation to 0.
   LostRange lost_range;
   uint64_t emptied_change_counter = 0;
+  // The change_counter after the size last fell. From feature version 5.
+  uint64_t shrunk_change_counter = 0;
 
   [[nodiscard]] bool is_orphan() const {
     return link_count == 0 && trash_sequence == TrashSequence();

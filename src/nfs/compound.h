@@ -77,6 +77,10 @@ class Compound {
   [[nodiscard]] SessionId get_client() const { return get_session().get_record().id.client; }
   [[nodiscard]] bool may_be_resend() const { return claim_->may_be_resend; }
   [[nodiscard]] bool follows_other_lane() const { return claim_->follows_other_lane; }
+  // See home::SizeRefresh.
+  [[nodiscard]] bool refreshes_sizes() const {
+    return get_session().is_linux() && get_map().feature_version >= kFeatureVersion5;
+  }
   // Makes the client bind a connection to the back channel.
   void report_missing_back_channel() {
     output_.replace_integer(sequence_flags_offset_, SequenceOperation::kBackChannelIsDown);

@@ -36,7 +36,17 @@ struct FileLock {
     return process_id == kUnknownProcessId ? 0 : process_id;
   }
 
+  [[nodiscard]] bool covers_whole_file() const {
+    return first_byte == 0 && last_byte == std::numeric_limits<uint64_t>::max();
+  }
+
   friend bool operator==(const FileLock&, const FileLock&) = default;
+};
+
+// The size of a file that an NFS client has learned, and the file's change counter at that time.
+struct CachedSize {
+  uint64_t size = 0;
+  uint64_t change_counter = 0;
 };
 
 // Replaces the owner's locks in the range. Returns a conflicting lock, in which case nothing
@@ -49,6 +59,9 @@ struct SetLockRequest {
   InodeId inode;
   FileLock lock;
   RequestCapabilities capabilities;
+  // For an exclusive lock on the whole file. If the size has changed since, the request fails with
+  // NFS4ERR_NOT_SAME; see LockReservations::claim_lock. From feature version 5.
+  std::optional<CachedSize> cached_size;
 };
 
 // Returns a lock that conflicts with `lock`. While there is one, the reply is delayed for up to

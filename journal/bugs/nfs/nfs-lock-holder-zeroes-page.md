@@ -1,4 +1,4 @@
-# An NFS lock holder replaces the rest of a page with zeros (open)
+# An NFS lock holder replaces the rest of a page with zeros
 
 **Found by** an independent tester (a model) of histories, find 3.
 
@@ -23,13 +23,49 @@ The two omissions would pass the tester's script, and fix little else. Without `
 Omitting `change` has [lost other data](nfs-write-hides-remote-write.md) before.
 
 Only a reply before the grant can help, and `LOCK` carries no attributes. The last attempt answered it once with `NFS4ERR_BAD_STATEID`, and `TEST_STATEID` likewise. Linux's state manager then opens the file again, learns its size, and repeats the `LOCK`.
-It also passed all four cases with cached attributes. It was not kept:
+It also passed all four cases with cached attributes. It was not kept at first:
 
 - Each lock took 5.1 to 5.3 s instead of 0.01 to 0.04. By the source, Linux waits that long for a state id with the sequence 1, so resetting the sequence should remove the wait. That was not tried.
 - The state manager drains the session, so each such lock stalls every call of the machine.
 - The new `OPEN` equals one of a path. If it fails, as after a `chmod` or a remote removal, Linux fails all of that user's descriptors, and discards their buffered data.
 - To limit it to files that have grown, the home shard would have to record the size at each open and unlock. The file must also not grow between the new `OPEN` and the grant, without starving the caller or leaving a killed one's lock.
 
-This remains the fix to try. It should also cure the [old size after a truncation](138-nfs-lock-holder-old-size.md).
+**Fix.** The same mechanism, with an answer to each of those points (`SizeRefresh` in `src/metadata/nfs/file_states.h`). It applies to Linux from feature version 5.
 
-**Test.** The case `zeroed_page` of `nfs_client_limits.py` expects the failure.
+| Problem | Answer |
+|---|---|
+| The wait of 5 s | `TEST_STATEID` resets the open's sequence, so the next `OPEN` returns 1. The refusal of the `LOCK` must not do that: another process can open the file before Linux drains the session. |
+| Every lock stalls the machine | Only an exclusive lock on the whole file is checked, because `nfs_can_extend_write` sends the padding under no other. The home shard keeps the size of each open for writing, and updates it at the unlock. The inode's shard compares it in the step of the grant. |
+| The size changes and returns, and the client learns the one in between | The inode records its change counter at each fall of the size. |
+| The new `OPEN` fails after a `chmod` or a removal | The first `OPEN` of each access mode between the test and the next lock request needs no permission. |
+| The file grows again before the grant | The refusal *claims* the lock for 2 s at the inode's leader, and other owners are denied. A claim is not replicated and expires, so a killed caller leaves no lock. Within it, writers without a lock cause no second refresh. |
+| A resent unlock reads the next holder's size | The size is read before the first recorded step of the unlock, and that step stores it. |
+
+| Other option | Why not |
+|---|---|
+| Compare the change counter instead of the size | Each update in place by another machine would cause a refresh. |
+| Grant the lock before the refresh | Nobody would release that of a killed caller. |
+| Recall a delegation, whose return has attributes | Linux returns it before the other machine writes. |
+| Drop the zeros from the second `WRITE` | It equals that of a program that writes them. |
+| Check the locks of ranges too | No unlock of a range shows that the client knows the size, so each transaction of SQLite after a growth of its file would drain the session. |
+
+**Measured** with two Linux 6.1 guests (4.2 with the printed options; 4.1 with the defaults), on a busy machine. Each round locks, rewrites the header twice and appends 8 bytes, for 10 s.
+
+| Rounds of | Before (release build) | After (development build) |
+|---|---|---|
+| One process | 364 | 499 |
+| One process on each guest | 352 | 337 |
+| Five on the guests, and one on a mount | 367 | 352 |
+
+Each figure is one run at another load, so they show only that the rate does not collapse. No process starved, and no lock took over 0.8 s.
+
+A lock with a refresh took 24 to 43 ms instead of 6 to 14, with descriptors of all three access modes, also after `chmod 0` or a removal by another machine.
+
+**Cost.** Such a lock takes three more round trips and five more commits, during which the machine's other calls wait. Linux logs `lost 1 locks` for the lock state that it has not yet been granted, which no reply avoids (fs/nfs/nfs4state.c:1997).
+Each unlock of a whole file reads the attributes first. A killed caller makes other lock requests on that file fail or wait for 2 s.
+
+**Tests.** `NfsSizeRefresh.*`, the case `zeroed_page` of `nfs_client_limits.py`, and the truncation in `NfsMountTest.KnownIssuesOfTheLinuxClient`. The last two were expected failures before the fix.
+The tester's script had 4,080 zeros in 5 of 5 rounds, and now has none.
+`nfs_lock_holder_uses_old_size.py` withheld a reply until the lock had returned, which now waits for that reply. It keeps those steps for the lock of a range, and delays the reply by 2 s for the whole file.
+
+**Remains.** The holder of a range still reads the zeros (`zeroed_range`), and stores them only if it writes them itself or writes after its unlock. A size that a writer without a lock sets while the machine holds the lock counts as known.

@@ -14,10 +14,11 @@ Status apply_loss_mark(const SetAttributesRequest& request, const LossMark& mark
   return {};
 }
 
-void record_truncation(uint64_t size, const ChangeContext& context, InodeRow& row) {
-  row.lost_range.remove_range({size, UINT64_MAX});
-  if (size == 0 && context.feature_version >= kFeatureVersion5)
-    row.emptied_change_counter = row.change_counter;
+void record_truncation(uint64_t old_size, const ChangeContext& context, InodeRow& row) {
+  row.lost_range.remove_range({row.size, UINT64_MAX});
+  if (context.feature_version < kFeatureVersion5) return;
+  if (row.size == 0) row.emptied_change_counter = row.change_counter;
+  if (row.size < old_size) row.shrunk_change_counter = row.change_counter;
 }
 
 }  // namespace
@@ -47,8 +48,9 @@ Task<Result<Attributes>> set_attributes(ShardLeader& leader, SetAttributesReques
         RETURN_IF_ERROR(leader.get_space().admit_change(space_use, request.inode,
                                                         request.size ? row.inline_size : 0));
         if (request.size) {
+          const uint64_t old_size = row.size;
           RETURN_IF_ERROR(editor.set_size(*request.size));
-          record_truncation(*request.size, context, row);
+          record_truncation(old_size, context, row);
         }
         return make_attributes(request.inode, row);
       });

@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "metadata/file/leader_state.h"
 #include "metadata/shard_leader.h"
+#include "protocol/nfs_types.h"
 
 namespace reelfs::metadata::file {
 namespace {
@@ -21,13 +22,31 @@ Status check_lock(const FileLock& lock) {
       static_cast<int>(lock.type), static_cast<int>(lock.family), lock.first_byte, lock.last_byte);
 }
 
+// Only writers without a lock can have changed the size during the owner's `claim`, if it has one.
+bool is_size_current(const CachedSize& cached, const InodeRow& row,
+                     const LockReservations::Claim* claim) {
+  if (claim != nullptr && cached.change_counter >= claim->change_counter) return true;
+  // The client may have learned another size in between.
+  return cached.size == row.size &&
+         (row.size == 0 || cached.change_counter >= row.shrunk_change_counter);
+}
+
 // Sets released.type to LockStore::Change::released_type.
-LockReply change_lock(storage::View& view, LockStore& store, const SetLockRequest& request,
+LockReply change_lock(storage::View& view, LeaderState& files, const SetLockRequest& request,
                       FileLock& released) {
   ASSIGN_OR_RETURN(InodeRow row, load_inode(view, request.inode));
-  ASSIGN_OR_RETURN(const LockStore::Change change,
-                   store.change_lock(view, request.inode, request.lock, row.was_ever_locked));
+  LockReservations& reservations = files.get_lock_reservations();
+  const LockReservations::Claim* const claim = reservations.find_claim(request.inode);
+  if (claim != nullptr && do_locks_conflict(claim->reservation.lock, request.lock))
+    return claim->reservation.lock;
+  ASSIGN_OR_RETURN(
+      const LockStore::Change change,
+      files.get_lock_store().change_lock(view, request.inode, request.lock, row.was_ever_locked));
   if (change.conflict) return change.conflict;
+  if (request.cached_size && !is_size_current(*request.cached_size, row, claim)) {
+    reservations.claim_lock(request.inode, request.lock, row.change_counter);
+    return make_error(NfsStatus::kNotSame);
+  }
   if (!std::exchange(row.was_ever_locked, true)) view.put_row(make_inode_key(request.inode), row);
   released.type = change.released_type;
   return std::nullopt;
@@ -57,9 +76,10 @@ Task<LockReply> set_lock(ShardLeader& leader, SetLockRequest request) {
   released.type = LockType::kUnlock;
   LockReply reply =
       co_await leader.mutate_inode(request.id, request.inode, [&](storage::View& view) {
-        return change_lock(view, leader.get_files().get_lock_store(), request, released);
+        return change_lock(view, leader.get_files(), request, released);
       });
-  reservations.end_reservations(request.inode, request.lock, /*is_granted=*/reply && !*reply);
+  if (reply || find_nfs_status(reply.error()) != NfsStatus::kNotSame)
+    reservations.end_reservations(request.inode, request.lock, /*is_granted=*/reply && !*reply);
   leader.get_files().get_lock_waiters().notify_release(request.inode, released);
   co_return reply;
 }

@@ -6,19 +6,41 @@ namespace reelfs::metadata::file {
 namespace {
 
 constexpr Duration kLockReservationTimeout = 100ms;
+// The client first waits for all its outstanding requests. A killed caller delays others this long.
+constexpr Duration kLockClaimTimeout = 2s;
 
 }  // namespace
 
 bool LockReservations::try_reserve_lock(InodeId inode, const FileLock& lock) {
   if (reservations_.find_conflict(inode, lock)) return false;
-  const LockIndex::Entry reservation{inode, lock, ++reservation_count_};
-  reservations_.insert_entry(reservation);
-  leader_.spawn_task(expire_reservation(reservation));
+  add_reservation(inode, lock, kLockReservationTimeout);
   return true;
 }
 
-Task<> LockReservations::expire_reservation(LockIndex::Entry reservation) {
-  co_await sleep_for(kLockReservationTimeout);
+void LockReservations::claim_lock(InodeId inode, const FileLock& lock, uint64_t change_counter) {
+  if (!claims_.contains(inode))
+    claims_[inode] = {add_reservation(inode, lock, kLockClaimTimeout), change_counter};
+}
+
+const LockReservations::Claim* LockReservations::find_claim(InodeId inode) const {
+  const auto claim = claims_.find(inode);
+  return claim == claims_.end() ? nullptr : &claim->second;
+}
+
+LockIndex::Entry LockReservations::add_reservation(InodeId inode, const FileLock& lock,
+                                                   Duration timeout) {
+  const LockIndex::Entry reservation{inode, lock, ++reservation_count_};
+  reservations_.insert_entry(reservation);
+  leader_.spawn_task(expire_reservation(reservation, timeout));
+  return reservation;
+}
+
+Task<> LockReservations::expire_reservation(LockIndex::Entry reservation, Duration timeout) {
+  co_await sleep_for(timeout);
+  if (const Claim* const claim = find_claim(reservation.inode);
+      claim != nullptr && claim->reservation.id == reservation.id) {
+    claims_.erase(reservation.inode);
+  }
   if (!reservations_.erase_entry(reservation)) co_return;
   delayed_requests_.notify_all();
   waiters_.notify_release(reservation.inode, reservation.lock);
@@ -37,6 +59,10 @@ Task<> LockReservations::wait_for_nfs_reservations(InodeId inode, FileLock lock)
 }
 
 void LockReservations::end_reservations(InodeId inode, const FileLock& lock, bool is_granted) {
+  if (const Claim* const claim = find_claim(inode);
+      claim != nullptr && claim->reservation.lock == lock) {
+    claims_.erase(inode);
+  }
   // The index ignores process_id, which the native front end changes only in a SetLockRequest.
   if (!reservations_.erase_lock(inode, lock)) return;
   delayed_requests_.notify_all();

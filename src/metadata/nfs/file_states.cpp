@@ -47,6 +47,45 @@ bool matches_handle(const OpenState& open, InodeId export_root) {
          export_root == InodeId();
 }
 
+template <typename Opens>
+auto find_by_open_owner(Opens& opens, const AddOpenRequest& request) {
+  return std::ranges::find_if(opens, [&](const OpenState& open) {
+    return open.owner == request.owner && matches_handle(open, request.export_root);
+  });
+}
+
+SizeRefresh get_size_refresh(const FileStates& states, uint32_t open_number) {
+  const auto refresh =
+      std::ranges::find(states.size_refreshes, open_number, &SizeRefresh::open_number);
+  return refresh == states.size_refreshes.end() ? SizeRefresh{open_number} : *refresh;
+}
+
+// With the size 0, the change counter has no effect.
+void store_size_refresh(FileStates& states, const SizeRefresh& refresh) {
+  std::erase_if(states.size_refreshes,
+                [&](const SizeRefresh& other) { return other.open_number == refresh.open_number; });
+  if (refresh.cached_size.size != 0 || refresh.phase != SizeRefresh::Phase::kIdle)
+    states.size_refreshes.push_back(refresh);
+}
+
+// `open` does not yet include `request`, which has a cached_size.
+void record_opened_size(FileStates& states, const OpenState& open, const AddOpenRequest& request) {
+  SizeRefresh refresh = get_size_refresh(states, open.id.number);
+  if (states.is_refreshing_open(request)) {
+    if (std::exchange(refresh.phase, SizeRefresh::Phase::kReopened) == SizeRefresh::Phase::kTested)
+      refresh.cached_size = *request.cached_size;
+    refresh.reopened_modes |= 1U << request.mode.access;
+  } else if ((request.mode.access & kNfsShareWrite) == 0) {
+    return;
+  } else if ((open.mode.access & kNfsShareWrite) == 0) {
+    refresh.cached_size = *request.cached_size;
+  } else if (refresh.cached_size.size != request.cached_size->size) {
+    // Another process can lock the file before Linux has applied this reply.
+    refresh.cached_size = {};
+  }
+  store_size_refresh(states, refresh);
+}
+
 // The sequence of the result is 0.
 NfsStateId generate_state_id(const FileStates& states, InodeId inode) {
   while (true) {
@@ -141,9 +180,7 @@ Result<AddOpenResponse> FileStates::add_open(const AddOpenRequest& request, bool
   if (request.excludes_other_writers && has_other_writer(request.export_root))
     return make_error(NfsStatus::kFileOpen);
   AddOpenResponse response;
-  auto open = std::ranges::find_if(opens, [&](const OpenState& existing) {
-    return existing.owner == request.owner && matches_handle(existing, request.export_root);
-  });
+  auto open = find_by_open_owner(opens, request);
   if (open != opens.end()) {
     response.previous_open = *open;
   } else if (opens.size() < kMaximumOpensPerFile) {
@@ -152,6 +189,7 @@ Result<AddOpenResponse> FileStates::add_open(const AddOpenRequest& request, bool
   } else {
     return make_error(NfsStatus::kNoSpace);
   }
+  if (request.cached_size) record_opened_size(*this, *open, request);
   advance_sequence(open->id);
   open->mode.access |= request.mode.access;
   open->mode.deny |= request.mode.deny;
@@ -168,6 +206,44 @@ Result<AddOpenResponse> FileStates::add_open(const AddOpenRequest& request, bool
     fenced_numbers.push_back(open->id.number);
   }
   return response;
+}
+
+bool FileStates::is_refreshing_open(const AddOpenRequest& request) const {
+  const auto open = find_by_open_owner(opens, request);
+  if (open == opens.end() || (request.mode.access & ~open->mode.access) != 0) return false;
+  const SizeRefresh refresh = get_size_refresh(*this, open->id.number);
+  return refresh.phase >= SizeRefresh::Phase::kTested &&
+         (refresh.reopened_modes & (1U << request.mode.access)) == 0;
+}
+
+void FileStates::advance_size_refresh(const RefreshSizeRequest& request) {
+  using enum SizeRefresh::Phase;
+  OpenState* const open = find_by_number(opens, request.open_number);
+  SizeRefresh refresh = get_size_refresh(*this, request.open_number);
+  if (open == nullptr || refresh.phase == kTested ||
+      (request.is_tested && refresh.phase != kLockRefused)) {
+    return;
+  }
+  // After the test, Linux waits for 5 s unless the next OPEN returns the sequence 1.
+  if (request.is_tested) open->id.sequence = 0;
+  refresh.phase = request.is_tested ? kTested : kLockRefused;
+  refresh.reopened_modes = 0;
+  store_size_refresh(*this, refresh);
+}
+
+bool FileStates::update_cached_size(const PrepareLockRequest& request, LockTarget& target) {
+  const LockState* const state = find_by_lock_owner(lock_states, target.owner);
+  const bool holds_whole_file = state != nullptr && state->locks.size() == 1 &&
+                                state->locks[0].type == LockType::kExclusive &&
+                                state->locks[0].covers_whole_file();
+  SizeRefresh refresh = get_size_refresh(*this, target.open_number);
+  if (request.checks_size && !holds_whole_file) target.cached_size = refresh.cached_size;
+  const bool has_new_size = request.unlocked_size && holds_whole_file;
+  const bool has_ended = refresh.phase == SizeRefresh::Phase::kReopened;
+  if (has_new_size) refresh.cached_size = *request.unlocked_size;
+  if (has_ended) refresh.phase = SizeRefresh::Phase::kIdle;
+  store_size_refresh(*this, refresh);
+  return has_new_size || has_ended;
 }
 
 void FileStates::fence_writing_opens() {
@@ -204,6 +280,7 @@ Result<CloseOpenResponse> FileStates::close_open(const NfsStateId& state) {
   RETURN_IF_ERROR(find_valid_state(opens, state));
   CloseOpenResponse response{.had_reservation = std::erase(reserving_numbers, state.number) > 0};
   std::erase(fenced_numbers, state.number);
+  store_size_refresh(*this, {state.number});
   std::erase_if(opens, [&](const OpenState& open) { return open.id.number == state.number; });
   std::erase_if(lock_states, [&](const LockState& lock_state) {
     if (lock_state.target.open_number != state.number) return false;
@@ -217,7 +294,10 @@ Result<uint32_t> FileStates::get_share_access(const NfsStateId& state) const {
   const uint32_t fence = is_fenced() ? kWritesAreFenced : 0;
   if (find_by_number(opens, state.number) != nullptr) {
     ASSIGN_OR_RETURN(const OpenState* const open, find_valid_state(opens, state));
-    return open->mode.access | fence;
+    const SizeRefresh::Phase phase = get_size_refresh(*this, state.number).phase;
+    const bool needs_refresh =
+        phase == SizeRefresh::Phase::kLockRefused || phase == SizeRefresh::Phase::kTested;
+    return open->mode.access | fence | (needs_refresh ? kNeedsSizeRefresh : 0);
   }
   if (state.number == 0 && is_fenced()) return fence;
   ASSIGN_OR_RETURN(const LockState* const lock_state, find_valid_state(lock_states, state));

@@ -34,6 +34,20 @@ struct LockState {
   }
 };
 
+// Linux pads a written page with zeros from its cached size, and under an exclusive lock of the
+// whole file it sends the padding. LOCK returns no attributes, so if that size is old, the server
+// refuses the LOCK, and then calls the open invalid in TEST_STATEID. Linux repeats the OPEN for
+// each access mode that it uses, learns the size, and repeats the LOCK.
+struct SizeRefresh {
+  enum class Phase : uint8_t { kIdle, kLockRefused, kTested, kReopened };
+
+  uint32_t open_number = 0;
+  CachedSize cached_size;
+  Phase phase = Phase::kIdle;
+  // Has the bit `1 << access` for each OPEN since kTested.
+  uint32_t reopened_modes = 0;
+};
+
 // The methods that fail change nothing, except admit_reopening, and record_lock for an overtaken
 // lock.
 struct FileStates {
@@ -50,6 +64,8 @@ struct FileStates {
   // open the file anew, so until the last has ended, only a state with a present lock may write.
   // From feature version 5.
   std::vector<uint32_t> fenced_numbers;
+  // An open without an element has the defaults. From feature version 5.
+  std::vector<SizeRefresh> size_refreshes;
 
   // Fails with kStaleInode without an open, and the first time for each owner. Linux then discards
   // a name that another mount of the machine has removed, but repeats an open through /proc. An
@@ -59,6 +75,11 @@ struct FileStates {
   [[nodiscard]] size_t count_refusals(LockOwnerId owner) const;
   // `has_lost_lock` applies to a reclaim.
   Result<AddOpenResponse> add_open(const AddOpenRequest& request, bool has_lost_lock);
+  // Such an OPEN must not fail, because Linux would fail the descriptors of the existing open.
+  [[nodiscard]] bool is_refreshing_open(const AddOpenRequest& request) const;
+  void advance_size_refresh(const RefreshSizeRequest& request);
+  // Follows prepare_lock, and sets target.cached_size. Returns true if it has changed the states.
+  bool update_cached_size(const PrepareLockRequest& request, LockTarget& target);
   void fence_writing_opens();
   [[nodiscard]] bool is_fenced() const { return !fenced_numbers.empty(); }
   void undo_open(const AddOpenResponse& added);

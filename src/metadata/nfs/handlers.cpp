@@ -50,12 +50,12 @@ void register_handlers(MetadataService& service) {
                           CheckpointSlotRequest, UpdateCallbackStateRequest,
                           DestroyNfsSessionRequest, DestroyClientRequest, CompleteReclaimRequest,
                           CheckReclaimRequest>(service);
-  register_table_handlers<&LeaderState::get_opens, AddOpenRequest, FailOpenRequest,
-                          FenceOpensRequest, AdmitReopeningRequest, CheckShareRequest,
-                          ResolveShareCheckRequest, ReleaseShareRequest, DowngradeOpenRequest,
-                          CloseOpenRequest, CheckStatesRequest, PrepareLockRequest,
-                          RecordLockRequest, UndoLockRequest, FreeStateRequest,
-                          FindHeldInodesRequest, HasOpenRequest, ListOpensRequest>(service);
+  register_table_handlers<
+      &LeaderState::get_opens, AddOpenRequest, FailOpenRequest, FenceOpensRequest,
+      RefreshSizeRequest, IsRefreshingOpenRequest, AdmitReopeningRequest, CheckShareRequest,
+      ResolveShareCheckRequest, ReleaseShareRequest, DowngradeOpenRequest, CloseOpenRequest,
+      CheckStatesRequest, PrepareLockRequest, RecordLockRequest, UndoLockRequest, FreeStateRequest,
+      FindHeldInodesRequest, HasOpenRequest, ListOpensRequest>(service);
   register_table_handlers<&LeaderState::get_pending_mutations, CreateNfsSessionRequest,
                           AttachConnectionRequest, AnnounceMutationRequest>(service);
   service.register_handler(&call_leader_state<ExchangeIdRequest>);

@@ -259,6 +259,27 @@ struct AddOpenRequest {
   bool is_reclaim = false;
   // Fails with NFS4ERR_IO if the client has a fenced open of `inode`. From feature version 5.
   bool truncates = false;
+  // What the reply tells a Linux client; see SizeRefresh. From feature version 5.
+  std::optional<CachedSize> cached_size;
+};
+
+// Starts a SizeRefresh of an open, or with `is_tested` advances it. From feature version 5.
+struct RefreshSizeRequest {
+  static constexpr MethodId kMethod{604};
+  using Response = rpc::Empty;
+
+  RequestId id;
+  InodeId inode;
+  uint32_t open_number = 0;
+  bool is_tested = false;
+};
+
+// Returns whether `open` would be part of a SizeRefresh. From feature version 5.
+struct IsRefreshingOpenRequest {
+  static constexpr MethodId kMethod{605};
+  using Response = bool;
+
+  AddOpenRequest open;
 };
 
 // Fences the client's opens for writing of `inode`, because it tries to reclaim a lock on that.
@@ -393,6 +414,8 @@ struct CloseOpenRequest {
 
 // Accompanies the share access of a state that must not write; see FileStates::fenced_numbers.
 inline constexpr uint32_t kWritesAreFenced = uint32_t{1} << 31;
+// Accompanies the share access of an open that TEST_STATEID must call invalid; see SizeRefresh.
+inline constexpr uint32_t kNeedsSizeRefresh = uint32_t{1} << 30;
 
 // Returns, for each open or lock state, the result of FileStates::get_share_access. A fenced state
 // of an ended client (see ReclaimTable) has NFS4ERR_IO.
@@ -419,6 +442,8 @@ struct LockTarget {
   std::string owner_name;
   // Only in the response to a PrepareLockRequest with returns_version.
   std::optional<LockStateVersion> version;
+  // For SetLockRequest. Only in the response to a PrepareLockRequest with checks_size.
+  std::optional<CachedSize> cached_size;
 };
 
 // Validates the state id of a LOCK or LOCKU.
@@ -434,6 +459,10 @@ struct PrepareLockRequest {
   // See LockTarget.
   std::string new_owner_name;
   bool returns_version = false;
+  // These two are for Linux, and for an exclusive lock or an unlock of the whole file. The second
+  // is the size before the unlock. From feature version 5.
+  bool checks_size = false;
+  std::optional<CachedSize> unlocked_size;
 };
 
 // Records a change that the inode's shard has made, and returns the next lock state id.

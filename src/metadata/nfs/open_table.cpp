@@ -141,7 +141,7 @@ Task<Result<AddOpenResponse>> OpenTable::handle_request(AddOpenRequest request) 
       request.id, request.inode,
       [this, request](storage::View& view, FileStates& states) -> Result<AddOpenResponse> {
         const auto count = file_counts_.find(request.id.session);
-        if (count != file_counts_.end() &&
+        if (states.opens.empty() && count != file_counts_.end() &&
             count->second >= leader_.get_options().sessions.held_inode_limit) {
           return make_error(NfsStatus::kNoSpace);
         }
@@ -166,6 +166,22 @@ Task<Result<rpc::Empty>> OpenTable::handle_request(FenceOpensRequest request) {
                          states.fence_writing_opens();
                          return rpc::Empty();
                        });
+}
+
+Task<Result<rpc::Empty>> OpenTable::handle_request(RefreshSizeRequest request) {
+  return change_states(
+      request.id, request.inode,
+      [request](storage::View& /*view*/, FileStates& states) -> Result<rpc::Empty> {
+        states.advance_size_refresh(request);
+        return rpc::Empty();
+      });
+}
+
+Task<Result<bool>> OpenTable::handle_request(IsRefreshingOpenRequest request) {
+  return leader_.get_leadership().execute_step(
+      [this, open = request.open](storage::View& view) -> Result<bool> {
+        return load_states(view, {open.inode, open.id.session}).is_refreshing_open(open);
+      });
 }
 
 Task<Result<rpc::Empty>> OpenTable::handle_request(AdmitReopeningRequest request) {
@@ -258,9 +274,12 @@ Task<Result<CheckStatesRequest::Response>> OpenTable::handle_request(CheckStates
 
 Task<Result<LockTarget>> OpenTable::handle_request(PrepareLockRequest request) {
   return mutate_client_state(leader_, registry_, request.id, [this, request](storage::View& view) {
-    const SessionId client = request.id.session;
-    return apply_fence(view, client, request.state,
-                       load_states(view, {request.state.inode, client}).prepare_lock(request));
+    const Hold hold{request.state.inode, request.id.session};
+    FileStates states = load_states(view, hold);
+    Result<LockTarget> target =
+        apply_fence(view, request.id.session, request.state, states.prepare_lock(request));
+    if (target && states.update_cached_size(request, *target)) store_states(view, hold, states);
+    return target;
   });
 }
 

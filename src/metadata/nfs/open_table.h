@@ -49,6 +49,8 @@ class OpenTable {
   Task<Result<AddOpenResponse>> handle_request(AddOpenRequest request);
   Task<Result<AddOpenResponse>> handle_request(FailOpenRequest request);
   Task<Result<rpc::Empty>> handle_request(FenceOpensRequest request);
+  Task<Result<rpc::Empty>> handle_request(RefreshSizeRequest request);
+  Task<Result<bool>> handle_request(IsRefreshingOpenRequest request);
   Task<Result<rpc::Empty>> handle_request(AdmitReopeningRequest request);
   Task<Result<bool>> handle_request(CheckShareRequest request);
   Task<Result<rpc::Empty>> handle_request(ResolveShareCheckRequest request);

@@ -56,10 +56,19 @@ Task<Result<bool>> try_change_lock(Compound& compound, const home::PrepareLockRe
   const InodeId inode = preparation.state.inode;
   CO_ASSIGN_OR_RETURN(const home::LockTarget target, co_await compound.call_home(preparation));
   lock.owner = target.owner;
-  CO_ASSIGN_OR_RETURN(
-      const std::optional<FileLock> conflict,
-      co_await compound.call_gateway(SetLockRequest{
-          compound.make_request_id(OperationPhase::kExecute, attempt_index), inode, lock}));
+  const Result<std::optional<FileLock>> reply = co_await compound.call_gateway(
+      SetLockRequest{.id = compound.make_request_id(OperationPhase::kExecute, attempt_index),
+                     .inode = inode,
+                     .lock = lock,
+                     .cached_size = target.cached_size});
+  if (has_nfs_status(reply, NfsStatus::kNotSame)) {
+    record_coverage("nfs.size_refresh_started");
+    CO_RETURN_IF_ERROR(co_await compound.call_home(
+        home::RefreshSizeRequest{compound.make_request_id(OperationPhase::kSettle, attempt_index),
+                                 inode, target.open_number}));
+    co_return make_error(NfsStatus::kBadStateId);
+  }
+  CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict, reply);
   if (conflict && should_wait && !target.owner_name.empty())
     request_notification(compound, lock, {lock.session, target.owner_name});
   if (conflict) co_return make_error(report_conflict(compound, *conflict).error());
@@ -112,6 +121,19 @@ Task<Status> undo_lock(Compound& compound, home::UndoLockRequest request) {
       co_await set_lock(kLastIndex, {compound.get_client(), changes->front().owner}));
 }
 
+// See home::SizeRefresh. The holder's own writes have given its client the size at the unlock. That
+// is read first, so that a resend cannot record a size that the next holder has set.
+Task<Status> prepare_size_check(Compound& compound, const FileLock& lock,
+                                home::PrepareLockRequest& preparation) {
+  if (!compound.refreshes_sizes() || !lock.covers_whole_file()) co_return Status();
+  preparation.checks_size = lock.type == LockType::kExclusive;
+  if (lock.type != LockType::kUnlock) co_return Status();
+  const Result<Attributes> attributes = co_await compound.read_current_attributes();
+  if (metadata::has_transient_error(attributes)) co_return make_error(attributes.error());
+  if (attributes) preparation.unlocked_size = {attributes->size, attributes->change_counter};
+  co_return Status();
+}
+
 // Repeats an overtaken change. An error would leave its lock held, because Linux neither repeats
 // the LOCK of a killed thread nor undoes one that has failed.
 Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparation, FileLock lock,
@@ -119,6 +141,7 @@ Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparatio
   CO_ASSIGN_OR_RETURN(preparation.state, compound.resolve_file_state(preparation.state));
   preparation.type = lock.type;
   preparation.returns_version = true;
+  CO_RETURN_IF_ERROR(co_await prepare_size_check(compound, lock, preparation));
   Result<bool> is_recorded = false;
   uint32_t index = 0;
   for (; index < kMaximumLockAttemptCount; ++index) {
@@ -133,6 +156,7 @@ Task<Status> change_lock(Compound& compound, home::PrepareLockRequest preparatio
       break;
     }
     preparation.state.sequence = 0;
+    preparation.unlocked_size.reset();
   }
   if (is_recorded && *is_recorded) co_return Status();
   if (index > 0 && lock.type != LockType::kUnlock && !metadata::has_transient_error(is_recorded))

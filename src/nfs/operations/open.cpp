@@ -69,6 +69,10 @@ class OpenExecution {
     Result<Attributes> found = co_await find_file();
     // find_file reports the refusals that are not those of its create.
     static_cast<void>(compound_.take_refusal());
+    if (is_final_refusal(found) && operation_.claim == Claim::kHandle &&
+        compound_.refreshes_sizes()) {
+      found = co_await admit_refreshing_open(start, std::move(found));
+    }
     // Linux opens a special file by itself only after this status, and otherwise reports EIO.
     if (has_nfs_status(found, NfsStatus::kWrongType)) found = make_error(NfsStatus::kSymlink);
     if (found && changes_.size && !is_own_creation_ && compound_.get_age() > kMaximumTruncationAge)
@@ -161,6 +165,19 @@ class OpenExecution {
         home::AdmitReopeningRequest{compound_.make_request_id(OperationPhase::kPrepare), inode,
                                     hash_state_owner(compound_.get_map(), operation_.owner),
                                     requests_change() && has_feature_version_5()});
+  }
+
+  // Returns `refusal` unless this OPEN is part of a home::SizeRefresh, which grants no new access.
+  Task<Result<Attributes>> admit_refreshing_open(FileHandle file, Result<Attributes> refusal) {
+    const home::AddOpenRequest open{{.session = compound_.get_client()},
+                                    file.inode,
+                                    hash_state_owner(compound_.get_map(), operation_.owner),
+                                    mode_,
+                                    file.export_root};
+    CO_ASSIGN_OR_RETURN(const bool is_refreshing,
+                        co_await compound_.call_home(home::IsRefreshingOpenRequest{open}));
+    if (!is_refreshing) co_return refusal;
+    co_return co_await compound_.read_current_attributes();
   }
 
   // Returns a regular file that the caller may open.
@@ -316,6 +333,8 @@ class OpenExecution {
             (mode_.access & kNfsShareWrite) != 0 && !request.is_reclaim;
         request.truncates = changes_.size.has_value();
       }
+      if (compound_.refreshes_sizes())
+        request.cached_size = {changes_.size.value_or(found->size), found->change_counter};
       co_return co_await compound_.call_home(request);
     }
     if (is_transient(found.error().code) || (!compound_.may_be_resend() && !changes_.size)) {

@@ -61,8 +61,19 @@ Task<Status> execute_operation(Compound& compound, const TestStateIdsOperation& 
   CO_ASSIGN_OR_RETURN(const auto accesses, co_await compound.call_home(home::CheckStatesRequest{
                                                compound.get_client(), operation.states}));
   TestStateIdsOperation::Response statuses;
-  for (const Result<uint32_t>& access : accesses) {
-    const NfsStatus status = access ? NfsStatus::kOk : convert_to_nfs_status(access.error());
+  bool has_advanced_refresh = false;
+  for (size_t index = 0; index < accesses.size(); ++index) {
+    const Result<uint32_t>& access = accesses[index];
+    NfsStatus status = access ? NfsStatus::kOk : convert_to_nfs_status(access.error());
+    // Linux tests one state at a time.
+    if (access && (*access & home::kNeedsSizeRefresh) != 0 &&
+        !std::exchange(has_advanced_refresh, true)) {
+      const NfsStateId& state = operation.states.at(index);
+      CO_RETURN_IF_ERROR(co_await compound.call_home(
+          home::RefreshSizeRequest{compound.make_request_id(OperationPhase::kExecute), state.inode,
+                                   state.number, /*is_tested=*/true}));
+      status = NfsStatus::kBadStateId;
+    }
     // The status of a fenced state is not among those of TEST_STATEID.
     statuses.push_back(status == NfsStatus::kIoError ? NfsStatus::kBadStateId : status);
   }

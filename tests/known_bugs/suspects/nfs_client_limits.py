@@ -188,9 +188,26 @@ def check_zeroed_page(guest, other, proxy):
     return zero_count > 0, f"{zero_count} appended bytes became zeros"
 
 
+def read_after_header_update(descriptor):
+    fcntl.lockf(descriptor, fcntl.LOCK_EX, 4096)
+    os.pwrite(descriptor, b"dirty", 0)
+    os.fsync(descriptor)
+    return os.pread(descriptor, 4096, 0)
+
+
+def check_zeroed_range(guest, other, proxy):
+    other.call_function(write_durably, "/mnt/records", b"clean")
+    holder = guest.start_process()
+    descriptor = holder.call_function(os.open, "/mnt/records", os.O_RDWR)
+    other.call_function(append_under_lock, "/mnt/records", b"R" * 6000)
+    zero_count = holder.call_function(read_after_header_update, descriptor).count(0)
+    return zero_count > 0, f"{zero_count} appended bytes in the locked range read as zeros"
+
+
 SERVERS = {"reelfs": lambda cluster: cluster.addresses[0], "ganesha": start_ganesha, "knfsd": start_knfsd}
 CHECKS = {"setuid": check_setuid, "parent": check_parent, "reopening": check_reopening, "appends": check_appends,
-          "killed_lock": check_killed_lock, "republished_name": check_republished_name, "zeroed_page": check_zeroed_page}
+          "killed_lock": check_killed_lock, "republished_name": check_republished_name, "zeroed_page": check_zeroed_page,
+          "zeroed_range": check_zeroed_range}
 
 
 def check_limits(binary, work_directory, is_control):

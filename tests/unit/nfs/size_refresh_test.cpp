@@ -1,0 +1,156 @@
+// A Linux client learns the present size of a file before it gets an exclusive lock on all of it.
+#include "unit/nfs/nfs_test.h"
+
+namespace reelfs::nfs {
+namespace {
+
+constexpr uint32_t kUser = 1000;
+
+class NfsSizeRefresh : public NfsTest {
+ protected:
+  void SetUp() override {
+    nfs_.implementation = {"kernel.org", "Linux 6.1.0"};
+    NfsTest::SetUp();
+    write_natively("file", "header");
+    inode_ = nfs_.open_file("file", kNfsShareRead).state.inode;
+    change_natively({.mode = 0666});
+    nfs_.user = kUser;
+    open_.owner.name = "holder";
+    const auto reply = nfs_.run_compound(PutRootHandleOperation(), open_, GetHandleOperation());
+    file_ = {std::string(reply.get_result()), reply.get_result<1>().state};
+    handle_ = {file_.handle};
+    open_.should_create = false;
+    open_.claim = OpenOperation::Claim::kHandle;
+  }
+
+  void change_natively(SetAttributesRequest request) {
+    request.inode = inode_;
+    ASSERT_TRUE(is_ok(native_.run_task(session_.set_attributes(request))));
+  }
+  auto lock_file() {
+    return nfs_.run_compound(handle_, NfsClient::make_first_lock(file_, 0, kUnlimitedLockLength));
+  }
+  NfsStatus test_open() {
+    return nfs_.run_compound(TestStateIdsOperation{{file_.state}}).get_result().at(0);
+  }
+  NfsStatus reopen_file(uint32_t share_access = kNfsShareBoth) {
+    open_.share_access = share_access;
+    const auto reply = nfs_.run_compound(handle_, open_);
+    if (reply.status == NfsStatus::kOk) file_.state = reply.get_result().state;
+    return reply.status;
+  }
+  // Requires that the size has changed. Stops before Linux would repeat the LOCK.
+  void refresh_size() {
+    ASSERT_EQ(lock_file().status, NfsStatus::kBadStateId);
+    ASSERT_EQ(test_open(), NfsStatus::kBadStateId);
+    ASSERT_EQ(reopen_file(), NfsStatus::kOk);
+    EXPECT_EQ(file_.state.sequence, 1);
+  }
+  NfsStatus lock_from_other_machine() {
+    NfsClient other(cluster_, "127.0.0.10");
+    other.start_session();
+    const OpenedFile file = other.open_file("file");
+    return other.run_compound(handle_, NfsClient::make_first_lock(file, 0, 1)).status;
+  }
+
+  OpenOperation open_ = NfsClient::make_open("file");
+  InodeId inode_;
+  OpenedFile file_;
+  PutHandleOperation handle_;
+};
+
+TEST_F(NfsSizeRefresh, LockOfAnExtendedFileFollowsANewOpen) {
+  change_natively({.size = 6000});
+  refresh_size();
+  EXPECT_FALSE(find_lock_natively(file_));
+  EXPECT_EQ(test_open(), NfsStatus::kOk);
+  EXPECT_EQ(lock_file().status, NfsStatus::kOk);
+  EXPECT_TRUE(find_lock_natively(file_));
+}
+
+TEST_F(NfsSizeRefresh, SizeThatHasReturnedToItsValueIsRefreshed) {
+  change_natively({.size = 2});
+  change_natively({.size = 6});
+  refresh_size();
+}
+
+TEST_F(NfsSizeRefresh, OwnAppendsUnderTheLockAndOtherChangesNeedNoRefresh) {
+  change_natively({.mode = 0667});
+  for (uint64_t offset = 6; offset < 9; ++offset) {
+    const auto lock = lock_file();
+    ASSERT_EQ(lock.status, NfsStatus::kOk);
+    nfs_.write_file(file_, offset, "r");
+    nfs_.run_compound(handle_, UnlockOperation{.state = lock.get_result()});
+  }
+  change_natively({.size = 6000});
+  EXPECT_EQ(nfs_.run_compound(handle_, NfsClient::make_first_lock(file_, 0, 1)).status,
+            NfsStatus::kOk);
+  EXPECT_EQ(get_coverage("nfs.size_refresh_started"), 0);
+}
+
+TEST_F(NfsSizeRefresh, ResentUnlockDoesNotRecordTheSizeOfTheNextHolder) {
+  const auto unlock = nfs_.make_raw_call(SequenceOperation{nfs_.session, 1, 1, 1}, handle_,
+                                         UnlockOperation{.state = lock_file().get_result()});
+  crash_during_call(unlock, "nfs.lock_changed");
+  change_natively({.size = 6000});
+  ASSERT_EQ(nfs_.send_call(unlock).status, NfsStatus::kOk);
+  refresh_size();
+}
+
+TEST_F(NfsSizeRefresh, OtherWritersCannotStarveTheCaller) {
+  change_natively({.size = 6000});
+  refresh_size();
+  EXPECT_EQ(lock_from_other_machine(), NfsStatus::kDenied);
+  change_natively({.size = 7000});
+  EXPECT_EQ(lock_file().status, NfsStatus::kOk);
+}
+
+TEST_F(NfsSizeRefresh, ClaimOfAKilledCallerExpires) {
+  change_natively({.size = 6000});
+  refresh_size();
+  simulator_.run_for(2s);
+  EXPECT_EQ(lock_from_other_machine(), NfsStatus::kOk);
+}
+
+TEST_F(NfsSizeRefresh, ExtensionAfterTheExpiryOfTheClaimNeedsAnotherRefresh) {
+  change_natively({.size = 6000});
+  refresh_size();
+  simulator_.run_for(2s);
+  change_natively({.size = 7000});
+  refresh_size();
+  EXPECT_EQ(lock_file().status, NfsStatus::kOk);
+}
+
+TEST_F(NfsSizeRefresh, OpenOfAnotherProcessBeforeTheTestKeepsTheSequence) {
+  change_natively({.size = 6000});
+  ASSERT_EQ(lock_file().status, NfsStatus::kBadStateId);
+  ASSERT_EQ(reopen_file(), NfsStatus::kOk);
+  EXPECT_EQ(file_.state.sequence, 2);
+  refresh_size();
+}
+
+TEST_F(NfsSizeRefresh, OnlyItsOwnOpensOutlastAChangeOfModeAndARemoval) {
+  change_natively({.mode = 0, .size = 6000});
+  remove_natively("file");
+  EXPECT_EQ(reopen_file(), NfsStatus::kStale);
+  refresh_size();
+  EXPECT_EQ(reopen_file(), NfsStatus::kStale);
+  EXPECT_EQ(reopen_file(kNfsShareRead), NfsStatus::kOk);
+  EXPECT_EQ(lock_file().status, NfsStatus::kOk);
+  EXPECT_EQ(reopen_file(kNfsShareWrite), NfsStatus::kStale);
+}
+
+TEST_F(NfsSizeRefresh, ResentOpenSucceedsAfterAChangeOfMode) {
+  change_natively({.mode = 0, .size = 6000});
+  ASSERT_EQ(lock_file().status, NfsStatus::kBadStateId);
+  ASSERT_EQ(test_open(), NfsStatus::kBadStateId);
+  const auto call = nfs_.make_call(handle_, open_);
+  crash_during_call(call, "nfs.open_logged");
+  const auto reply = nfs_.send_call(call);
+  ASSERT_EQ(reply.status, NfsStatus::kOk);
+  file_.state = reply.get_result().state;
+  EXPECT_EQ(lock_file().status, NfsStatus::kOk);
+}
+
+}  // namespace
+}  // namespace reelfs::nfs
