@@ -1,5 +1,7 @@
 #include "protocol/permissions.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 namespace reelfs {
@@ -47,6 +49,17 @@ bool is_access_granted(const Credentials& credentials, const Permissions& permis
 bool is_group_member(const Credentials& credentials, GroupId group) {
   return credentials.group == group || std::ranges::find(credentials.supplementary_groups, group) !=
                                            credentials.supplementary_groups.end();
+}
+
+bool may_keep_setgid(const Credentials& credentials, GroupId group) {
+  return credentials.user == kRootUser || is_group_member(credentials, group);
+}
+
+void clear_privilege_bits(Permissions& permissions, const Credentials& credentials) {
+  permissions.mode &= ~S_ISUID;
+  if ((permissions.mode & S_IXGRP) != 0 || !may_keep_setgid(credentials, permissions.group)) {
+    permissions.mode &= ~S_ISGID;
+  }
 }
 
 bool has_owner_rights(const Credentials& credentials, UserId owner) {

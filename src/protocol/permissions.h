@@ -60,6 +60,9 @@ inline void set_permissions(Attributes& attributes, const Permissions& permissio
 }
 
 [[nodiscard]] bool is_group_member(const Credentials& credentials, GroupId group);
+[[nodiscard]] bool may_keep_setgid(const Credentials& credentials, GroupId group);
+// Without group execute permission, the setgid bit grants nothing and a group member keeps it.
+void clear_privilege_bits(Permissions& permissions, const Credentials& credentials);
 // True for the owner and for root.
 [[nodiscard]] bool has_owner_rights(const Credentials& credentials, UserId owner);
 // Returns kAccessDenied unless `credentials` have every right in `access_mask`.

@@ -7,8 +7,19 @@
 #include "client/file/located_reader.h"
 #include "client/file/open_inode.h"
 #include "client/session/session.h"
+#include "protocol/permissions.h"
 
 namespace reelfs::client {
+namespace {
+
+bool may_clear_privilege_bits(const Attributes& attributes, const Credentials& writer) {
+  if ((attributes.mode & (S_ISUID | S_ISGID)) == 0) return false;
+  Permissions permissions = get_permissions(attributes);
+  clear_privilege_bits(permissions, writer);
+  return permissions.mode != attributes.mode || is_affected_by_squashing(writer);
+}
+
+}  // namespace
 
 OpenFile::OpenFile(std::shared_ptr<OpenInode> inode, FileAuthority authority,
                    const OpenOptions& options, Attributes attributes, std::optional<Bytes> content,
@@ -63,8 +74,8 @@ void OpenFile::invalidate_content() { inode_->invalidate_content(); }
 
 Task<Status> OpenFile::write_at(uint64_t offset, Bytes data) {
   // The server clears setuid and setgid on a write, which must be visible when the write returns.
-  const bool changes_mode = (inode_->get_committed_attributes().mode & (S_ISUID | S_ISGID)) != 0;
-  if (options_.is_synchronous || options_.is_direct || changes_mode) {
+  if (options_.is_synchronous || options_.is_direct ||
+      may_clear_privilege_bits(inode_->get_committed_attributes(), write_authority_->credentials)) {
     return commit_write(offset, std::move(data));
   }
   return buffer_write(offset, std::move(data));

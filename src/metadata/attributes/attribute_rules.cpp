@@ -6,18 +6,6 @@
 namespace reelfs::metadata::file {
 namespace {
 
-bool may_keep_setgid(const Credentials& credentials, GroupId group) {
-  return credentials.user == kRootUser || is_group_member(credentials, group);
-}
-
-// Without group execute permission, the setgid bit grants nothing and a group member keeps it.
-void clear_privilege_bits(Permissions& permissions, const Credentials& credentials) {
-  permissions.mode &= ~S_ISUID;
-  if ((permissions.mode & S_IXGRP) != 0 || !may_keep_setgid(credentials, permissions.group)) {
-    permissions.mode &= ~S_ISGID;
-  }
-}
-
 Status check_write_permission(const SetAttributesRequest& request, const InodeRow& row) {
   if (request.token && (request.token->access_mask & kAccessWrite) != 0) return {};
   return check_access(request.credentials, row.permissions, row.type, kAccessWrite);

@@ -1,8 +1,10 @@
 // Writes that a mount must commit, or report as lost, and the descriptors of an ended session.
 #include <sys/file.h>
+#include <sys/fsuid.h>
 #include <sys/stat.h>
 
 #include <array>
+#include <future>
 #include <list>
 
 #include "cluster/support/mount_open_files_fixture.h"
@@ -267,6 +269,33 @@ TEST_F(MountLostWriteTest, ChangeByAUserThroughADescriptorOfRootClearsSetuid) {
   )sh",
                          "755\n755\n6755\n"));
   EXPECT_TRUE(run_script("[[ ! -u b/written ]]"));
+}
+
+// Without a buffer, the second write would wait for the stopped node.
+TEST_F(MountLostWriteTest, WriteThatKeepsSetgidIsBuffered) {
+  const FileDescriptor kept = open_file("a/kept", O_WRONLY | O_CREAT);
+  const FileDescriptor cleared = open_file("a/cleared", O_WRONLY | O_CREAT);
+  ASSERT_TRUE(run_script("chgrp 4001 a/kept; chmod 2666 a/kept a/cleared"));
+  const auto start_write = [](const FileDescriptor& file, off_t offset) {
+    return std::async(std::launch::async, [&file, offset] {
+      setfsgid(4001);
+      setfsuid(4001);
+      return write_file_text(file, "frame", offset);
+    });
+  };
+  ASSERT_TRUE(start_write(cleared, 0).get() && start_write(kept, 0).get());
+  EXPECT_TRUE(run_script(fmt::format(R"sh(
+    stat -c %a b/cleared
+    kill -STOP {0}; until grep -q 'State:.T' /proc/{0}/status; do sleep 0.01; done
+  )sh",
+                                     get_node(0).pid),
+                         "666\n"));
+  std::future<bool> is_written = start_write(kept, 5);
+  EXPECT_EQ(is_written.wait_for(20s), std::future_status::ready);
+  kill(get_node(0).pid, SIGCONT);
+  EXPECT_TRUE(is_written.get());
+  ASSERT_EQ(fsync(kept.get_value()), 0);
+  EXPECT_TRUE(run_script("stat -c '%a %s' b/kept", "2666 10\n"));
 }
 
 }  // namespace
