@@ -1,6 +1,7 @@
 #include "metadata/nfs/open_table.h"
 
 #include "metadata/nfs/client_step.h"
+#include "runtime/test_hooks.h"
 
 namespace reelfs::metadata::nfs {
 namespace {
@@ -24,8 +25,10 @@ Key make_reservation_key(InodeId inode, uint32_t number) {
 Task<Status> OpenTable::load_indexes() {
   const auto load_hold = [this](const storage::Row& row) {
     const SessionId client(Key::parse_integer(row.key, 1));
-    holds_.emplace_hint(holds_.end(), InodeId(Key::parse_integer(row.key, 0)), client);
+    const Hold hold{InodeId(Key::parse_integer(row.key, 0)), client};
+    holds_.insert(holds_.end(), hold);
     ++file_counts_[client];
+    index_share_modes(hold, storage::decode_row<FileStates>(row.value));
   };
   CO_RETURN_IF_ERROR(co_await leader_.visit_table(Table::kNfsFileStates, load_hold));
   CO_ASSIGN_OR_RETURN(const auto rows, co_await leader_.scan_table(Table::kNfsReservation));
@@ -90,10 +93,47 @@ void OpenTable::list_held_inodes(ShardId inode_shard, std::vector<InodeId>& inod
 
 FileStates OpenTable::load_states(storage::View& view, const Hold& hold) const {
   if (!holds_.contains(hold)) return {};
+  record_coverage("nfs.states_loaded");
   return view.get_row<FileStates>(make_states_key(hold.first, hold.second)).value();
 }
 
+void OpenTable::index_share_modes(const Hold& hold, const FileStates& states) {
+  uint32_t access = 0;
+  uint32_t deny = 0;
+  for (const OpenState& open : states.opens) {
+    access |= open.mode.access;
+    deny |= open.mode.deny;
+  }
+  const auto set_membership = [&](absl::btree_set<Hold>& holds, uint32_t bit) {
+    if (bit != 0) {
+      holds.insert(hold);
+    } else {
+      holds.erase(hold);
+    }
+  };
+  set_membership(writing_holds_, access & kNfsShareWrite);
+  set_membership(read_denying_holds_, deny & kNfsShareRead);
+  set_membership(write_denying_holds_, deny & kNfsShareWrite);
+}
+
+bool OpenTable::has_share_conflict(storage::View& view, const OpenState& open) const {
+  const auto has_conflict_in = [&](const absl::btree_set<Hold>& holds, uint32_t bit) {
+    for (auto hold = holds.lower_bound({open.id.inode, {}});
+         bit != 0 && hold != holds.end() && hold->first == open.id.inode; ++hold) {
+      if (has_current_lease(registry_, hold->second) &&
+          load_states(view, *hold).has_share_conflict(open))
+        return true;
+    }
+    return false;
+  };
+  return has_conflict_in(read_denying_holds_, open.mode.access & kNfsShareRead) ||
+         has_conflict_in(write_denying_holds_, open.mode.access & kNfsShareWrite) ||
+         has_conflict_in(writing_holds_, open.mode.deny & kNfsShareWrite) ||
+         has_conflict_in(holds_, open.mode.deny & kNfsShareRead);
+}
+
 void OpenTable::store_states(storage::View& view, const Hold& hold, const FileStates& states) {
+  index_share_modes(hold, states);
   const auto [inode, client] = hold;
   const Key key = make_states_key(inode, client);
   if (states.opens.empty()) {
@@ -201,13 +241,7 @@ Task<Result<bool>> OpenTable::handle_request(CheckShareRequest request) {
   const NfsStateId& state = request.open.id;
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<bool> {
-        for (auto hold = holds_.lower_bound({state.inode, {}});
-             hold != holds_.end() && hold->first == state.inode; ++hold) {
-          if (has_current_lease(registry_, hold->second) &&
-              load_states(view, *hold).has_share_conflict(request.open)) {
-            return true;
-          }
-        }
+        if (has_share_conflict(view, request.open)) return true;
         if (request.open.mode.deny != 0) {
           view.put_row(make_reservation_key(state.inode, state.number), request.client);
           reservations_[{state.inode, state.number}] = request.client;

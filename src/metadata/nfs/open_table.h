@@ -72,6 +72,8 @@ class OpenTable {
   using Reservation = std::pair<InodeId, uint32_t>;
 
   FileStates load_states(storage::View& view, const Hold& hold) const;
+  void index_share_modes(const Hold& hold, const FileStates& states);
+  [[nodiscard]] bool has_share_conflict(storage::View& view, const OpenState& open) const;
   void store_states(storage::View& view, const Hold& hold, const FileStates& states);
   // Applies `change`, a function Result<T>(View&, FileStates&), exactly once.
   template <typename Change>
@@ -91,6 +93,10 @@ class OpenTable {
   BootFinder find_boot_;
   // The keys of the rows, as proposed. An open therefore never reads the disk for an absent row.
   absl::btree_set<Hold> holds_;
+  // Subsets of holds_, so that a share check reads only the rows that can conflict.
+  absl::btree_set<Hold> writing_holds_;
+  absl::btree_set<Hold> read_denying_holds_;
+  absl::btree_set<Hold> write_denying_holds_;
   absl::btree_map<SessionId, size_t> file_counts_;
   absl::btree_map<Reservation, SessionId> reservations_;
 };

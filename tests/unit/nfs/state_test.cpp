@@ -225,6 +225,33 @@ TEST_F(NfsState, ShareReservationHoldsAcrossHomeShardsUntilItIsClosed) {
             NfsStatus::kShareDenied);
 }
 
+TEST_F(NfsState, ShareCheckReadsNoCompatibleOpenAndOutlastsTheLeaders) {
+  OpenOperation denying_open = NfsClient::make_open("file", kNfsShareRead);
+  denying_open.share_deny = kNfsShareWrite;
+  std::deque<NfsClient> readers;
+  for (int index = 0; index < 40; ++index) {
+    NfsClient& reader = readers.emplace_back(cluster_, fmt::format("127.0.1.{}", index));
+    reader.start_session();
+    const uint64_t initial_count = get_coverage("nfs.states_loaded");
+    ASSERT_EQ(reader.run_compound(PutRootHandleOperation(), denying_open).status, NfsStatus::kOk);
+    ASSERT_LE(get_coverage("nfs.states_loaded") - initial_count, 4) << index;
+  }
+  nfs_.open_file("written");
+  for (NodeId node; node.value < cluster_.get_node_count(); node = node.get_next()) {
+    cluster_.get_host(node).kill_process();
+    simulator_.run_for(5s);
+    restart_dead_nodes();
+  }
+  EXPECT_EQ(nfs_.run_compound(PutRootHandleOperation(), NfsClient::make_open("file")).status,
+            NfsStatus::kShareDenied);
+  for (const uint32_t deny : {kNfsShareRead, kNfsShareWrite}) {
+    denying_open = NfsClient::make_open("written", kNfsShareRead);
+    denying_open.share_deny = deny;
+    EXPECT_EQ(readers[0].run_compound(PutRootHandleOperation(), denying_open).status,
+              NfsStatus::kShareDenied);
+  }
+}
+
 TEST_F(NfsState, ExclusiveCreateRecognizesItsVerifier) {
   for (const auto mode : {OpenOperation::CreateMode::kExclusive,
                           OpenOperation::CreateMode::kExclusiveWithAttributes}) {
