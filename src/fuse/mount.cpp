@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <fstream>
@@ -87,17 +88,18 @@ Task<Status> close_with_timeout(std::shared_ptr<client::Session> session) {
                        kCloseTimeout / 1s);
 }
 
-Task<Status> stop_serving(MountState& state) {
+Task<Status> end_session(MountState& state) {
   state.is_stopping = true;
-  Status status;
-  if (auto session = state.sessions.find_current_session()) {
-    status = co_await close_with_timeout(std::move(session));
-  }
+  auto session = state.sessions.find_current_session();
+  if (!session) co_return Status();
+  co_return co_await close_with_timeout(std::move(session));
+}
+
+Task<> stop_serving(MountState& state) {
   state.monitors.cancel_tasks();
   state.requests.cancel_tasks();
   co_await state.kernel_cache.stop_fills();
   co_await state.kernel.wait_for_workers();
-  co_return status;
 }
 
 // The kernel reads ahead 128 KiB at most, and FUSE can only lower that. Only root can raise it.
@@ -149,12 +151,29 @@ Task<> resume_serving(MountState& state, const HandoverOffer& offer) {
   co_await resume_requests(state, offer);
 }
 
+// After umount -l or a move, the path can lead to another mount. Requires a live connection: after
+// an unmount, the lookup would make autofs mount it again.
+bool is_at_mount_point(const MountState& state) {
+  return find_device_number(AT_FDCWD, state.options.mount_point) == state.device;
+}
+
+// The supervisor then acts as after a crash. An orderly end would fail the running calls at once.
+[[noreturn]] void exit_to_supervisor(const MountState& state, const Status& close_status) {
+  if (!close_status) spdlog::error("{}", describe_error(close_status.error()));
+  spdlog::error("some changes are not committed; the supervisor fences them and marks their files");
+  if (!state.kernel.has_ended() && is_at_mount_point(state))
+    detach_mount(state.options.mount_point);
+  spdlog::default_logger()->flush();
+  _exit(EXIT_FAILURE);
+}
+
 Status stop_mount(EventLoop& loop, MountState& state) {
-  Status status = run_task_on_loop(loop, stop_serving(state));
-  // After umount -l or a move, the path can lead to another mount. After an unmount, its lookup
-  // would make autofs mount it again.
-  if (state.device != 0 && !state.kernel.has_ended() &&
-      find_device_number(AT_FDCWD, state.options.mount_point) != state.device)
+  Status status = run_task_on_loop(loop, end_session(state));
+  // No change of a closed session can apply.
+  if (status ? state.supervisor.has_marks() : state.supervisor.has_marks_or_fences())
+    exit_to_supervisor(state, status);
+  run_task_on_loop(loop, stop_serving(state));
+  if (state.device != 0 && !state.kernel.has_ended() && !is_at_mount_point(state))
     run_on_loop(loop, [&] { state.kernel.disown_mount_point(); });
   return status;
 }

@@ -1,6 +1,6 @@
 # Each lock call visits every open file of its mount
 
-**Found by** an independent tester (a model), in find 5 of the studio's workloads. The grant is fixed. **The release is still open.**
+**Found by** an independent tester (a model), in find 5 of the studio's workloads. Both the grant and the release are fixed.
 
 **Symptom.** The tester's SQLite transaction took 618 to 1,596 ms beside 2,000 files that had only been read, and 28 to 40 ms on another mount.
 
@@ -30,6 +30,33 @@ Medians of `flock` in ms, beside files of 100 directories that are open with `O_
 
 With both fixes, the tester's transaction took 59 ms beside 2,000 files, and 63 ms on another mount.
 
-**What remains.** A release syncs every cached `O_RDWR` file. A grant sends one request for each open file in a directory that keeps changing, and the first one after an open visits that file.
+## The fix of the release
 
-**Tests.** `MountLockFileTest.KnownIssueUnlockOpensNoUnchangedFile`, `GrantRefreshesAFileThatEarlierGrantsFoundUnchanged` and `OpenFileIndexTest`.
+A store needs a page, and the kernel adds a page to its cache before it sends the read or write that fills it. So a file that is seen without any page needs no visit until its next such request.
+A release among more than 16 cached files calls `posix_fadvise(POSIX_FADV_DONTNEED)` for the idle ones. Unlike an invalidation, that keeps every dirty, mapped or pinned page, so it loses no direct I/O.
+The policy only chooses what to evict. Only the check for pages, with no request since before it, removes a file from `WritableCacheIndex`.
+
+| Check for pages | Verdict |
+|---|---|
+| `cachestat` | Chosen, from Linux 6.5 |
+| `FUSE_NOTIFY_RETRIEVE` of each page | Chosen for older kernels, mounts without root and leased files. It covers files that are cached up to 1 MiB and have not shrunk, and 16 pages per cached file in each release. |
+| `mincore` | Rejected by reading. It omits a page whose synchronous reader has its reply and has not run yet. And the daemon's `munmap` would wait for its own write-backs under its `mmap_lock`. |
+
+A file is idle after one release without a read per 4 MiB, and twice as many after each eviction. So one that is in use is read again once per doubling of its releases.
+
+Medians of 15 unlocks in ms, beside 15,000 files as above. Three alternating runs at a load of 50 to 60; the old mount is a release build and the new one a development build.
+
+| Open files | Before | After | The first unlock before | After |
+|---|---|---|---|---|
+| 2 | 1.4; 3.0; 5.4 | 5.0; 6.4; 2.3 | 1.7; 5.5; 2.0 | 6.6; 5.6; 7.5 |
+| 15,000 | 602; 454; 460 | 1.6; 3.7; 2.5 | 738; 514; 589 | 637; 620; 674 |
+
+The tester's transaction took 25 ms beside 2,000 files and 23 ms on another mount, against 817 and 42.
+
+**Cost.** An evicted file is read from the cluster again.
+
+**What remains.** The first release after a file's read visits it, and so does every release while the file has a mapped page. Without `cachestat`, that also holds beyond 1 MiB.
+A grant sends one request for each open file in a directory that keeps changing, and the first one after an open visits that file.
+
+**Tests.** `UnlockOmitsIdleFilesAndCommitsEveryStore` failed without the fix on Linux 6.18 and 6.1. It replaces the expected failure `KnownIssueUnlockOpensNoUnchangedFile`, which required that the first release open no file.
+By the argument above, that needs a list of dirty files from the kernel. The grant has `GrantRefreshesAFileThatEarlierGrantsFoundUnchanged` and `OpenFileIndexTest`.

@@ -17,3 +17,7 @@ is gone already, the mount sends the create again. The record ends when the thre
 
 The lines are fs/namei.c:3869 and fs/fuse/dir.c:629 in Linux 6.1. Beside a changing link, 1,325 of 3,615 such calls failed on libfuse 3.14's
 `passthrough_ll`, with `ENOENT` or `EIO`.
+
+**The record outlasted its call**, as a tester found for [another use of it](../../performance/assumed-miss.md). The repeated open of a FIFO sends no request. The thread's next call with equal arguments and
+another start of its walk then got that FIFO for 1 s, although it had been replaced. The record now answers one lookup.
+`MountDelayedMessageTest.EntryThatWonACreateRaceIsNotReturnedToTheNextCall` failed before. A later call can still get it if the repeated one fails before that lookup, because an ancestor has just changed.

@@ -82,12 +82,15 @@ void FenceProcess::send_fences(int device_descriptor) const {
   if (child < 0) return;
   if (child == 0) execute_program();
   const auto deadline = std::chrono::steady_clock::now() + kFenceTimeout;
+  pollfd device{.fd = device_descriptor, .events = POLLIN};
   while (waitpid(child, nullptr, WNOHANG) == 0 && std::chrono::steady_clock::now() < deadline) {
-    pollfd device{.fd = device_descriptor, .events = POLLIN};
     if (poll(&device, 1, static_cast<int>(kFenceProcessPollInterval / 1ms)) != 1) continue;
-    // The connection has ended, as by umount -f.
-    if ((device.revents & POLLERR) != 0) return;
-    refuse_next_request(device_descriptor, static_cast<char*>(buffer));
+    if ((device.revents & POLLERR) != 0) {
+      // The connection has ended, as by an unmount. Other clients still need the marks.
+      device.fd = -1;
+    } else {
+      refuse_next_request(device_descriptor, static_cast<char*>(buffer));
+    }
   }
 }
 

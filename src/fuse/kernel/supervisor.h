@@ -40,6 +40,14 @@ class Supervisor {
   // It is disabled at first, because another daemon can be serving the connection.
   void set_abort_enabled(bool is_enabled);
 
+  // True if the process would store a loss mark, or send a fence, if the daemon exited now.
+  [[nodiscard]] bool has_marks() const {
+    return process_id_ != 0 && !fence_process_.get_table().get_marks().is_empty();
+  }
+  [[nodiscard]] bool has_marks_or_fences() const {
+    return process_id_ != 0 && !fence_process_.get_table().is_empty();
+  }
+
   // False unless the process has run recently and no suspend can begin within one lease.
   [[nodiscard]] bool permits_attribute_timeouts();
   // Precedes a reply with an attribute timeout. Requires permits_attribute_timeouts.

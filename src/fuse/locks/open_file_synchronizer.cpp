@@ -102,6 +102,8 @@ Task<> OpenFileSynchronizer::confirm_current_files() {
 }
 
 Task<> OpenFileSynchronizer::refresh_files(KernelNodeId locked_node, Future<Status> result) {
+  co_await running_opens_.wait_for_truncations();
+  invalidate_truncated_sizes();
   co_await confirm_current_files();
   const std::vector<HandleId> ids = select_handles(locked_node);
   std::vector<Task<Status>> refreshes;
@@ -132,10 +134,33 @@ Task<Status> OpenFileSynchronizer::refresh_file(HandleId id) {
   client::Session& session = *(*open)->session;
   const uint64_t change_counter =
       session.find_open_attributes(file.get_inode()).value_or(Attributes()).change_counter;
-  CO_RETURN_IF_ERROR(co_await refresh_kernel_file_size(state_, node, file));
+  CO_RETURN_IF_ERROR(co_await refresh_size(node, file));
   co_await refresh_pages(state_, node, file);
   mark_current_if_leased(node, session, change_counter);
   co_return Status();
+}
+
+Task<Status> OpenFileSynchronizer::finish_create(KernelNodeId node, pid_t thread_id) {
+  const std::optional<RunningOpens::Open> create = running_opens_.take_create(node, thread_id);
+  if (!create || create->create_refresh_count == refresh_count_) co_return Status();
+  state_.nodes.get_node(node).file_size.record_request_of_thread(thread_id);
+  record_possible_size_reset(state_, node);
+  co_return co_await refresh_file(create->handle);
+}
+
+Task<Status> OpenFileSynchronizer::refresh_size(KernelNodeId node, const client::OpenFile& file) {
+  const std::vector<RunningOpens::Open> opens = running_opens_.list_truncations(node);
+  if (!opens.empty() && file.get_known_size() > 0) {
+    std::vector<pid_t> thread_ids;
+    thread_ids.reserve(opens.size());
+    for (const RunningOpens::Open& open : opens) thread_ids.push_back(open.thread_id);
+    // A caller can then be blocked by the inode lock, for which it is ahead of the second wait.
+    co_await wait_for_thread_progress(state_.inspection_pool, std::move(thread_ids));
+    co_await state_.file_notifier.wait_for_inode_lock(node);
+    for (const RunningOpens::Open& open : opens) running_opens_.remove_open(node, open.handle);
+    record_possible_size_reset(state_, node);
+  }
+  co_return co_await refresh_kernel_file_size(state_, node, file);
 }
 
 void OpenFileSynchronizer::mark_current_if_leased(KernelNodeId id, client::Session& session,
@@ -171,8 +196,10 @@ void OpenFileSynchronizer::record_truncating_open(HandleId id, KernelNodeId node
 }
 
 void OpenFileSynchronizer::record_handle_request(HandleId id) {
-  if (const auto open = truncating_opens_.extract(id))
+  if (const auto open = truncating_opens_.extract(id)) {
+    running_opens_.remove_open(open.mapped(), id);
     record_possible_size_reset(state_, open.mapped());
+  }
 }
 
 void OpenFileSynchronizer::invalidate_truncated_sizes() {
@@ -185,11 +212,9 @@ void OpenFileSynchronizer::invalidate_truncated_sizes() {
 Task<> OpenFileSynchronizer::collect_other_stores(InodeId locked_inode) {
   if (state_.is_stopping) co_return;
   bool has_other_file = false;
-  for (const auto& [key, handle] : state_.writable_handles) {
-    if (handle->current->file->get_inode() == locked_inode ||
-        !may_have_dirty_pages(state_, handle->node))
-      continue;
-    uncollected_nodes_.insert(handle->node);
+  for (const KernelNodeId node : writable_cache_.get_nodes()) {
+    if (state_.nodes.get_node(node).inode == locked_inode) continue;
+    uncollected_nodes_.insert(node);
     has_other_file = true;
   }
   if (!has_other_file) co_return;
@@ -197,7 +222,7 @@ Task<> OpenFileSynchronizer::collect_other_stores(InodeId locked_inode) {
   const Semaphore::Permit permit = co_await collection_mutex_.acquire();
   std::vector<KernelNodeId> nodes(uncollected_nodes_.begin(), uncollected_nodes_.end());
   uncollected_nodes_.clear();
-  if (const Status status = co_await collect_stores_of_files(state_, nodes); !status) {
+  if (const Status status = co_await collect_stores(nodes); !status) {
     spdlog::error(
         "cannot collect the stores to mappings before the release of a lock on inode {}: {}",
         locked_inode, describe_error(status.error()));
@@ -206,6 +231,20 @@ Task<> OpenFileSynchronizer::collect_other_stores(InodeId locked_inode) {
       record_failed_write_back(state_, node, status.error().code);
   }
   completion.set_value(true);
+}
+
+Task<Status> OpenFileSynchronizer::collect_stores(std::vector<KernelNodeId> nodes) {
+  // A concurrent release may have removed some.
+  std::erase_if(nodes,
+                [this](KernelNodeId id) { return !writable_cache_.get_nodes().contains(id); });
+  const WritableCacheIndex::EmptyNodes empty_nodes =
+      co_await writable_cache_.evict_idle_pages(nodes);
+  std::vector<KernelNodeId> cached_nodes = nodes;
+  std::erase_if(cached_nodes, [&](KernelNodeId id) { return empty_nodes.contains(id); });
+  CO_RETURN_IF_ERROR(co_await collect_stores_of_files(state_, std::move(cached_nodes)));
+  CO_RETURN_IF_ERROR(co_await collect_withheld_write_backs(state_, std::move(nodes)));
+  writable_cache_.remove_nodes(empty_nodes);
+  co_return Status();
 }
 
 Task<> OpenFileSynchronizer::wait_for_collections() {

@@ -9,7 +9,9 @@
 #include "client/file/open_file.h"
 #include "client/session/session.h"
 #include "fuse/locks/open_file_index.h"
+#include "fuse/locks/running_opens.h"
 #include "fuse/nodes/node_table.h"
+#include "fuse/page_cache/writable_cache_index.h"
 #include "runtime/future.h"
 #include "runtime/semaphore.h"
 
@@ -33,6 +35,10 @@ class OpenFileSynchronizer {
   // Such an open must call refresh_file if this has changed since its start.
   [[nodiscard]] uint64_t get_refresh_count() const { return refresh_count_; }
   Task<Status> refresh_file(HandleId id);
+  // Does that if the thread's getattr of `node` is the end of a create that has overlapped a grant.
+  Task<Status> finish_create(KernelNodeId node, pid_t thread_id);
+  // Gives the kernel the size that the session has just read. Follows refresh_other_files.
+  Task<Status> refresh_size(KernelNodeId node, const client::OpenFile& file);
   // Before a release, waits until the session has buffered the stores to their mappings, or has
   // recorded their loss.
   Task<> collect_other_stores(InodeId locked_inode);
@@ -42,6 +48,8 @@ class OpenFileSynchronizer {
 
   // It must have every handle until its release is complete.
   [[nodiscard]] OpenFileIndex& get_index() { return index_; }
+  [[nodiscard]] WritableCacheIndex& get_writable_cache() { return writable_cache_; }
+  [[nodiscard]] RunningOpens& get_running_opens() { return running_opens_; }
   // Must be called when `request`, in the kernel's format, is dispatched.
   void record_request(const char* request);
 
@@ -50,8 +58,6 @@ class OpenFileSynchronizer {
   void record_truncating_open(HandleId id, KernelNodeId node);
   // Must be called for the requests of a handle, which show that its open has returned.
   void record_handle_request(HandleId id);
-  // Must precede the size refreshes of a grant.
-  void invalidate_truncated_sizes();
 
   void transfer_state(auto& archive);
 
@@ -66,8 +72,12 @@ class OpenFileSynchronizer {
   // Follows a refresh of `node` to the attributes with `change_counter`.
   void mark_current_if_leased(KernelNodeId node, client::Session& session, uint64_t change_counter);
   void mark_changed(KernelNodeId node);
+  void invalidate_truncated_sizes();
+  Task<Status> collect_stores(std::vector<KernelNodeId> nodes);
 
   MountState& state_;
+  WritableCacheIndex writable_cache_{state_};
+  RunningOpens running_opens_;
   OpenFileIndex index_;
   // Its recalls reach index_.
   SessionId attached_session_;

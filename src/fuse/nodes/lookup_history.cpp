@@ -65,6 +65,8 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
   }
   const bool follows_lookup = thread.consecutive_name_count > 0;
   thread.add_lookup({.name = name, .inode = attributes.inode, .is_rename_name = is_rename_name});
+  if (!is_directory && attributes.link_count > 1)
+    thread.lookups.last.change_counter = attributes.change_counter;
   if (is_directory && call.is_rename() && !stack.is_path_walk()) {
     thread.rename_call = call;
     thread.lookups.last.permissions = get_permissions(attributes);
@@ -91,6 +93,14 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
   if (may_be_intermediate && !stack.is_lookup_outside_walk()) co_return false;
   const bool is_rename = call.is_decoded() ? call.is_rename() : is_second_name;
   co_return call == retried_call || (may_repeat_source && is_rename);
+}
+
+std::optional<KernelName> LookupHistory::find_other_link(pid_t thread_id) {
+  const auto& [last, previous] = obtain_thread(thread_id).lookups;
+  if (!last.change_counter || previous.inode != last.inode ||
+      previous.change_counter != last.change_counter)
+    return std::nullopt;
+  return previous.name;
 }
 
 void LookupHistory::record_reply(pid_t thread_id, DirectoryReply reply, bool ends_call) {
@@ -155,11 +165,11 @@ Task<> LookupHistory::begin_create_retry(pid_t thread_id, KernelName name, Attri
 
 std::optional<Attributes> LookupHistory::find_create_conflict(pid_t thread_id,
                                                               const KernelName& name) {
-  const std::optional<Retry>& retry = obtain_thread(thread_id).retry;
+  std::optional<Retry>& retry = obtain_thread(thread_id).retry;
   if (!retry || !retry->conflict || retry->conflict->name != name ||
       read_kernel_time() >= retry->conflict->end_time)
     return std::nullopt;
-  return retry->conflict->attributes;
+  return std::exchange(retry->conflict, nullptr)->attributes;
 }
 
 Task<> LookupHistory::begin_open_retry(pid_t thread_id, uint8_t access_mask) {
@@ -211,7 +221,7 @@ InodeId LookupHistory::find_rename_source(pid_t thread_id, const KernelName& des
   const ThreadState& thread = obtain_thread(thread_id);
   const RecentLookups::Lookup& last = thread.lookups.last;
   const bool is_source = thread.continues_call && thread.consecutive_name_count > 0 &&
-                         last.is_rename_name && last.name != destination;
+                         last.is_rename_name && last.name != destination && !last.change_counter;
   return is_source ? last.inode : InodeId();
 }
 

@@ -53,6 +53,8 @@ struct RecentLookups {
     std::optional<Permissions> permissions;
     // The error that kRefusedNode has deferred.
     ErrorCode refusal = ErrorCode::kAccessDenied;
+    // Only of a file with several links.
+    std::optional<uint64_t> change_counter;
 
     void transfer_state(auto& archive);
   };
@@ -97,6 +99,9 @@ class LookupHistory {
   }
   // Returns true if the reply must carry an alias: a node that nothing else refers to.
   Task<bool> record_lookup(pid_t thread_id, const KernelName& name, const Attributes& attributes);
+  // If the thread's last two lookups have found two links of one file with equal change counters,
+  // returns the name of the first.
+  [[nodiscard]] std::optional<KernelName> find_other_link(pid_t thread_id);
   void record_failed_lookup(pid_t thread_id, const KernelName& name) {
     obtain_thread(thread_id).add_lookup({name});
   }
@@ -131,8 +136,8 @@ class LookupHistory {
   // directory may have an attribute timeout from now until `end_time`.
   Task<> begin_create_retry(pid_t thread_id, KernelName name, Attributes attributes,
                             KernelTime end_time);
-  // Returns that entry during the repeated attempt. It has existed during the call, and another
-  // create could fail with a second ESTALE.
+  // Returns that entry once, during the repeated attempt. It has existed during the call, and
+  // another create could fail with a second ESTALE. That attempt can end without another request.
   std::optional<Attributes> find_create_conflict(pid_t thread_id, const KernelName& name);
   // Like begin_retry, for an open that needs the rights `access_mask`.
   Task<> begin_open_retry(pid_t thread_id, uint8_t access_mask);
@@ -160,7 +165,7 @@ class LookupHistory {
     return obtain_thread(thread_id).checked_directory == id;
   }
   // Returns what the thread's current rename is known to have found by a lookup of another name
-  // than `destination`, or InodeId().
+  // than `destination`, unless that can be a link of the same file. Otherwise returns InodeId().
   [[nodiscard]] InodeId find_rename_source(pid_t thread_id, const KernelName& destination);
   // If `call` is a rename that has found the directory `inode` under one of its two names, returns
   // the permissions of that lookup, once. Later ones could be from after the directory has left.

@@ -96,6 +96,7 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
     request.get_state().parent_verifier.record_reply(node);
     co_return Status();
   }
+  CO_RETURN_IF_ERROR(co_await request.get_state().file_synchronizer.finish_create(node, thread_id));
   if (const std::optional<Attributes> attributes = find_created_attributes(request, node)) {
     co_await announce_file_size(request, node, *attributes);
     request.reply_with_attributes(node, *attributes);

@@ -7,6 +7,7 @@
 
 #include "fuse/kernel/kernel_request.h"
 #include "fuse/kernel/request.h"
+#include "fuse/operations/publication.h"
 #include "fuse/relocation/moved_directory.h"
 
 namespace reelfs::fuse {
@@ -38,12 +39,15 @@ template <typename Operation, typename... Arguments>
 Task<> serve_request(MountState& state, fuse_req_t handle, Operation operation,
                      Arguments... arguments) {
   Request request(state, handle);
-  if (state.is_stopping) co_return;
+  const fuse_in_header header = parse_request_header(state.kernel.get_request());
+  const uint32_t opcode = header.opcode;
+  if (state.is_stopping) {
+    if (opcode == FUSE_FLUSH || opcode == FUSE_FSYNC) co_await wait_for_marks_of_stop(state);
+    co_return;
+  }
   state.lookups.record_request(state.kernel.get_request());
   state.invisible_renames.record_request(state.kernel.get_request());
   const auto relocation = state.placeholders.record_request(state.kernel.get_request());
-  const fuse_in_header header = parse_request_header(state.kernel.get_request());
-  const uint32_t opcode = header.opcode;
   const KillAction kill_action = choose_kill_action(state.kernel.get_request());
   const bool has_caller = kill_action != KillAction::kNone;
   const bool is_change = is_change_request(state.kernel.get_request());

@@ -65,6 +65,7 @@ void register_handle(Request& request, KernelNodeId node, Credentials credential
   state.file_synchronizer.get_index().add_handle(request.get_inode(node), id, node);
   if ((file_info.flags & O_TRUNC) != 0) state.file_synchronizer.record_truncating_open(id, node);
   if (access_mode != O_RDONLY) state.writable_handles[{node, id}] = &state.files.get_handle(id);
+  if (access_mode == O_RDWR) state.file_synchronizer.get_writable_cache().record_pages(node);
   if (access_mode != O_WRONLY && !is_size_wrong) {
     get_file_size(request, node).add_readable_handle(id);
     watch_unapplied_reply(state, node);
@@ -85,11 +86,13 @@ void record_opened_size(Request& request, KernelNodeId node, HandleId id, uint64
 std::unique_ptr<FileHandle> unregister_handle(MountState& state, HandleId id) {
   std::unique_ptr<FileHandle> handle = state.files.take_handle(id);
   state.nodes.get_node(handle->node).file_size.remove_handle(id);
+  state.file_synchronizer.get_running_opens().remove_open(handle->node, id);
   return handle;
 }
 
 void finish_release(MountState& state, HandleId id, const FileHandle& handle) {
   state.writable_handles.erase({handle.node, id});
+  state.file_synchronizer.get_writable_cache().record_release(handle.node);
   state.file_synchronizer.get_index().remove_handle(handle.current->file->get_inode(), id);
 }
 
@@ -115,6 +118,11 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
   Credentials credentials = request.read_credentials();
   OpenFileSynchronizer& synchronizer = request.get_state().file_synchronizer;
   const uint64_t refresh_count = synchronizer.get_refresh_count();
+  std::optional<RunningOpens::Truncation> running_truncation;
+  // Only reads, mappings and the offset after an append depend on the kernel's size.
+  if (options.truncates && ((file_info.flags & (O_ACCMODE | O_APPEND)) != O_WRONLY ||
+                            get_file_size(request, node).has_readable_handle()))
+    running_truncation.emplace(synchronizer.get_running_opens());
   std::optional<PageCacheState::TruncatingOpen> truncation;
   if (options.truncates) {
     // The kernel discards no write-back that it has started, and waits for them only in a setattr.
@@ -138,6 +146,9 @@ Task<Status> serve_open(Request& request, KernelNodeId node, fuse_file_info file
   }
   absl::Cleanup discard_unsent_handle =
       [&state = request.get_state(), id = HandleId(file_info.fh)] { discard_handle(state, id); };
+  if (options.truncates)
+    synchronizer.get_running_opens().add_open(node,
+                                              {HandleId(file_info.fh), request.get_thread_id()});
   if (may_refresh_size && synchronizer.get_refresh_count() != refresh_count)
     CO_RETURN_IF_ERROR(co_await synchronizer.refresh_file(HandleId(file_info.fh)));
   if (fuse_reply_open(request.take_handle(), &file_info) == 0)
@@ -157,6 +168,8 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   // This spreads the files over the partitions of the directory.
   if (options.is_anonymous) name.name = fmt::format("{:x}", get_loop().generate_random());
   Credentials credentials = request.read_credentials();
+  OpenFileSynchronizer& synchronizer = request.get_state().file_synchronizer;
+  const uint64_t refresh_count = synchronizer.get_refresh_count();
   auto file = convert_stale_to_not_found(
       co_await request.get_session()->create_file(credentials, request.get_entry(name), options));
   // Another client has created a symbolic link or a special file since the kernel's lookup.
@@ -188,6 +201,8 @@ Task<Status> serve_create(Request& request, KernelName name, mode_t mode,
   request.get_state().nodes.get_node(node).creating_thread = request.get_thread_id();
   register_handle(request, node, std::move(credentials), std::move(*file), file_info);
   record_opened_size(request, node, HandleId(file_info.fh), entry.attr.st_size);
+  synchronizer.get_running_opens().add_open(
+      node, {HandleId(file_info.fh), request.get_thread_id(), refresh_count});
   if (fuse_reply_create(request.take_handle(), &entry, &file_info) != 0) {
     discard_handle(request.get_state(), HandleId(file_info.fh));
     request.get_state().nodes.forget_lookups(node, 1);
@@ -205,6 +220,7 @@ Task<Status> serve_read(Request& request, KernelNodeId node, fuse_file_info file
   if (is_cached) {
     transfer.emplace(page_cache, span);
     page_cache.mark_populated(span);
+    request.get_state().file_synchronizer.get_writable_cache().record_pages(node);
     permit = co_await page_cache.acquire_read_permit(length);
     if (!co_await wait_for_unsent_write(request.get_state(), node, *transfer)) {
       page_cache.record_read(request.get_thread_id(), span);

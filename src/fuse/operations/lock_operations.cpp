@@ -8,7 +8,6 @@
 #include "fuse/kernel/conversions.h"
 #include "fuse/locks/process_inspector.h"
 #include "fuse/operations/dispatch.h"
-#include "fuse/page_cache/size_refresh.h"
 #include "fuse/page_cache/stale_pages.h"
 #include "fuse/page_cache/write_back.h"
 
@@ -52,10 +51,9 @@ Task<Status> serve_test_lock(Request& request, HandleId id, FileLock lock) {
 // The new holder must read up to the end that the previous one left, and append there.
 Task<Status> refresh_files_for_lock(MountState& state, KernelNodeId id, const SessionFile& open,
                                     Duration timeout) {
+  CO_RETURN_IF_ERROR(co_await state.file_synchronizer.refresh_other_files(id, timeout));
   CO_RETURN_IF_ERROR(co_await open.session->get_attributes(open.file->get_inode()));
-  state.file_synchronizer.invalidate_truncated_sizes();
-  CO_RETURN_IF_ERROR(co_await refresh_kernel_file_size(state, id, *open.file));
-  co_return co_await state.file_synchronizer.refresh_other_files(id, timeout);
+  co_return co_await state.file_synchronizer.refresh_size(id, *open.file);
 }
 
 // If another thread has closed the descriptor during a POSIX lock call, the kernel returns EBADF

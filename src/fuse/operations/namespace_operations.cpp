@@ -63,6 +63,23 @@ Task<> detect_hidden_reference(Request& request) {
   request.expect_hidden_reference(call.may_lead_to_mount() && !is_intermediate);
 }
 
+// Records the lookup, and returns true if its reply must carry an alias. With one, the kernel would
+// check the right to remove a name before a rename between two links, which has no effect.
+Task<bool> needs_rename_alias(Request& request, const KernelName& name,
+                              const Attributes& attributes) {
+  LookupHistory& lookups = request.get_state().lookups;
+  if (!co_await lookups.record_lookup(request.get_thread_id(), name, attributes)) co_return false;
+  const std::optional<KernelName> source = lookups.find_other_link(request.get_thread_id());
+  if (!source || !request.is_caller_visible() ||
+      request.get_state().nodes.find_node(source->parent) == nullptr)
+    co_return true;
+  // Each rename advances the counter, so both names have then existed together.
+  const Result<Attributes> current = co_await request.get_session()->lookup_entry(
+      request.read_credentials(), request.get_entry(*source));
+  co_return !current || current->inode != attributes.inode ||
+      current->change_counter != attributes.change_counter;
+}
+
 // A directory's times may be old, because the kernel sends a getattr before it returns them. Its
 // permissions may not, because a concurrent check of another thread can use them.
 Task<Status> serve_lookup(Request& request, KernelName name) {
@@ -99,7 +116,7 @@ Task<Status> serve_lookup(Request& request, KernelName name) {
   if (!attributes) {
     state.lookups.record_failed_lookup(request.get_thread_id(), name);
     state.nodes.remove_name(name);
-  } else if (co_await state.lookups.record_lookup(request.get_thread_id(), name, *attributes) ||
+  } else if (co_await needs_rename_alias(request, name, *attributes) ||
              (!request.is_caller_visible() && co_await state.invisible_renames.record_lookup(
                                                   request, name, *attributes, start_time))) {
     reply_with_temporary_alias(request, name, *attributes);
@@ -182,6 +199,12 @@ Task<Status> serve_remove(Request& request, KernelName name, RemoveKind kind) {
   co_return Status();
 }
 
+// True if a lookup of `name` would return the node of a directory, and no alias.
+bool has_directory_at(NodeTable& nodes, const KernelName& name) {
+  const std::optional<KernelNodeId> id = nodes.find_directory(name);
+  return id && !nodes.is_alias(*id) && !nodes.needs_move(nodes.get_node(*id).inode, name.parent);
+}
+
 Task<Status> serve_rename(Request& request, KernelName source, KernelName destination,
                           unsigned flags) {
   const auto found =
@@ -198,12 +221,16 @@ Task<Status> serve_rename(Request& request, KernelName source, KernelName destin
         exchanged_inode,
         co_await commit_before_rename(request, destination, lookups.find_inode(destination)));
   }
+  // The kernel's lookups of one name have found two nodes. The rename would succeed and delete
+  // nothing, but the kernel would disable the second one.
+  if (mode == RenameMode::kReplace && source.name == destination.name &&
+      request.get_inode(source.parent) == request.get_inode(destination.parent)) {
+    if (directory != InodeId()) co_return co_await request_retry(request, destination);
+    // The repeated call finds that node twice, and sends no rename.
+    if (!request.is_caller_visible() && has_directory_at(request.get_state().nodes, destination))
+      co_return make_error(ErrorCode::kStaleInode);
+  }
   if (directory != InodeId() && mode == RenameMode::kReplace) {
-    // The name has changed between the kernel's lookups. The rename would succeed and delete
-    // nothing.
-    if (source.name == destination.name &&
-        request.get_inode(source.parent) == request.get_inode(destination.parent))
-      co_return co_await request_retry(request, destination);
     CO_RETURN_IF_ERROR(co_await delete_expected_directory(
         request, destination,
         ReplaceExpectedDirectoryRequest{.credentials = request.read_credentials(),

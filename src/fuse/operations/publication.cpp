@@ -11,6 +11,8 @@
 namespace reelfs::fuse {
 namespace {
 
+constexpr Duration kMarkPollInterval = 5ms;
+
 bool was_seen_below(Request& request, InodeId file, InodeId directory) {
   MountState& state = request.get_state();
   const std::optional<KernelNodeId> file_node = state.nodes.find_file(file);
@@ -118,6 +120,11 @@ Task<> store_loss_mark(MountState& state, InodeId inode) {
     const Status status = co_await losses.get_pending_marks().store_mark(**session, inode);
     if (!has_error(status, ErrorCode::kSessionExpired)) co_return;
   }
+  if (losses.get_pending_marks().has_mark(inode)) co_await wait_for_marks_of_stop(state);
+}
+
+Task<> wait_for_marks_of_stop(const MountState& state) {
+  while (state.supervisor.has_marks()) co_await sleep_for(kMarkPollInterval);
 }
 
 Task<> finish_lost_writes(MountState& state, KernelNodeId node) {

@@ -19,6 +19,9 @@ Task<Result<InodeId>> commit_before_rename(Request& request, const KernelName& n
 // Returns when the shard knows of the writes that `inode` has lost, so that no client's rename
 // replaces another file with it, or when it has refused that.
 Task<> store_loss_mark(MountState& state, InodeId inode);
+// Takes its place while the daemon stops. It returns when every write is committed. Otherwise the
+// daemon exits, and its supervisor stores the marks before the kernel fails the call.
+Task<> wait_for_marks_of_stop(const MountState& state);
 
 // For the release of a writable handle of `node`, after which the kernel can forget the file.
 Task<> finish_lost_writes(MountState& state, KernelNodeId node);

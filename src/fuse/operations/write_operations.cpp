@@ -139,6 +139,7 @@ Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
   if (write.is_cached) {
     node.page_cache.set_pending_write(write.get_span());
     node.page_cache.mark_populated(write.get_span());
+    request.get_state().file_synchronizer.get_writable_cache().record_pages(id);
     node.page_cache.get_baselines().record_content(write.get_span(), write.data.get_view());
   }
   if ((write.flags & O_APPEND) != 0) {

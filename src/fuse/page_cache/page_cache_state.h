@@ -135,6 +135,7 @@ class PageCacheState {
   }
   [[nodiscard]] bool may_have_pages() const { return may_have_pages_; }
 
+  [[nodiscard]] bool has_lock_holder() const { return lock_holder_count_ > 0; }
   // True while a setattr with a size is served.
   [[nodiscard]] bool is_truncating() const { return is_truncating_; }
   void set_truncating(bool is_truncating) { is_truncating_ = is_truncating; }

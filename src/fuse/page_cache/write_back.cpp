@@ -15,6 +15,8 @@
 namespace reelfs::fuse {
 namespace {
 
+constexpr Duration kLockHolderPollInterval = 2ms;
+
 auto get_writable_handles(const MountState& state, KernelNodeId node) {
   return std::ranges::subrange(state.writable_handles.lower_bound({node, HandleId()}),
                                state.writable_handles.lower_bound({node.get_next(), HandleId()}));
@@ -30,24 +32,6 @@ bool is_readable_handle(const FileHandle& handle) {
   return (handle.options.access_mask & kAccessRead) != 0;
 }
 
-// Calls `write_pages` with a descriptor of the daemon for each of `nodes`. Returns those for which
-// that or the open fails.
-Task<std::vector<KernelNodeId>> try_write_pages(MountState& state, std::vector<KernelNodeId> nodes,
-                                                int (*write_pages)(int)) {
-  const OwnMount mount{state.options.mount_point, state.device, state.node_generation};
-  const std::set<KernelNodeId> leased_nodes = co_await select_leased_nodes(state, nodes);
-  const auto remaining_nodes = std::make_shared<std::vector<KernelNodeId>>(std::move(nodes));
-  const auto open_and_write = [mount, leased_nodes, remaining_nodes, write_pages] {
-    std::erase_if(*remaining_nodes, [&](KernelNodeId id) {
-      if (leased_nodes.contains(id)) return false;
-      return write_pages(open_own_node(mount, id, O_RDONLY | O_NONBLOCK).get_value()) == 0;
-    });
-    return 0;
-  };
-  co_await state.kernel.call_own_mount(open_and_write);
-  co_return std::move(*remaining_nodes);
-}
-
 // An older kernel writes back a copy of the page, and an invalidation does not wait for that.
 bool writes_back_copies() {
   static const bool kWritesBackCopies = is_kernel_older_than("6.16");
@@ -60,16 +44,28 @@ Task<Status> collect_written_pages(MountState& state, std::vector<KernelNodeId> 
   co_return Status();
 }
 
+// The kernel withholds write-backs only under the inode lock. Except in a truncation, it resumes
+// them before it sends a request.
+Task<> wait_for_resumed_write_backs(MountState& state, KernelNodeId id) {
+  const auto may_withhold = [&state, id] {
+    if (!may_have_dirty_pages(state, id)) return false;
+    const PageCacheState& page_cache = state.nodes.get_node(id).page_cache;
+    return !page_cache.has_lock_holder() || page_cache.is_truncating();
+  };
+  if (!may_withhold()) co_return;
+  const std::shared_ptr<Notification> lock_wait = state.file_notifier.start_inode_lock_wait(id);
+  while (!co_await lock_wait->get_completion().wait_for(kLockHolderPollInterval)) {
+    if (!may_withhold()) break;
+  }
+}
+
 // The kernel writes a page back through the handle that was mapped last, which need not be that of
 // the store.
 Task<Result<SessionFilePointer>> obtain_write_back_file(Request& request, KernelNodeId node,
                                                         HandleId id) {
   const MountState& state = request.get_state();
   if (has_failed_by_expiry(state.files.get_handle(id))) {
-    for (const auto& [key, handle] : get_writable_handles(state, node)) {
-      if (is_readable_handle(*handle) && !handle->current->session->has_ended())
-        co_return handle->current;
-    }
+    if (SessionFilePointer open = find_read_write_file(state, node)) co_return open;
   }
   co_return co_await request.obtain_file(id);
 }
@@ -130,6 +126,14 @@ bool has_read_write_handle(const MountState& state, KernelNodeId node) {
   return has_writable_handle_with(state, node, is_readable_handle);
 }
 
+SessionFilePointer find_read_write_file(const MountState& state, KernelNodeId node) {
+  for (const auto& [key, handle] : get_writable_handles(state, node)) {
+    if (is_readable_handle(*handle) && !handle->current->session->has_ended())
+      return handle->current;
+  }
+  return nullptr;
+}
+
 bool may_have_dirty_pages(MountState& state, KernelNodeId node) {
   return has_read_write_handle(state, node) &&
          state.nodes.get_node(node).page_cache.may_have_pages();
@@ -139,6 +143,23 @@ bool has_failed_writable_handle(const MountState& state, KernelNodeId node) {
   return has_writable_handle_with(state, node, [](const FileHandle& handle) {
     return handle.current->file->has_seen_lost_write() || has_failed_by_expiry(handle);
   });
+}
+
+Task<std::vector<KernelNodeId>> try_call_with_files(MountState& state,
+                                                    std::vector<KernelNodeId> nodes,
+                                                    int (*function)(int)) {
+  const OwnMount mount{state.options.mount_point, state.device, state.node_generation};
+  const std::set<KernelNodeId> leased_nodes = co_await select_leased_nodes(state, nodes);
+  const auto remaining_nodes = std::make_shared<std::vector<KernelNodeId>>(std::move(nodes));
+  const auto open_and_call = [mount, leased_nodes, remaining_nodes, function] {
+    std::erase_if(*remaining_nodes, [&](KernelNodeId id) {
+      if (leased_nodes.contains(id)) return false;
+      return function(open_own_node(mount, id, O_RDONLY | O_NONBLOCK).get_value()) == 0;
+    });
+    return 0;
+  };
+  co_await state.kernel.call_own_mount(open_and_call);
+  co_return std::move(*remaining_nodes);
 }
 
 Task<Status> drop_mapped_pages(MountState& state, KernelNodeId node) {
@@ -175,7 +196,7 @@ Task<Status> collect_stores_of_files(MountState& state, std::vector<KernelNodeId
   };
   add_truncated_nodes();
   const std::vector<KernelNodeId> unwritten_nodes =
-      co_await try_write_pages(state, nodes, write_pages);
+      co_await try_call_with_files(state, nodes, write_pages);
   for (const KernelNodeId id : unwritten_nodes) co_await state.file_notifier.invalidate_pages(id);
   CO_RETURN_IF_ERROR(co_await collect_written_pages(state, nodes));
   // Before Linux 6.16, that omits the write-backs which the kernel withholds during a truncation.
@@ -187,9 +208,15 @@ Task<Status> collect_stores_of_files(MountState& state, std::vector<KernelNodeId
   co_return Status();
 }
 
+Task<Status> collect_withheld_write_backs(MountState& state, std::vector<KernelNodeId> nodes) {
+  if (!writes_back_copies()) co_return Status();
+  for (const KernelNodeId id : nodes) co_await wait_for_resumed_write_backs(state, id);
+  co_return co_await collect_write_backs(state, std::move(nodes));
+}
+
 Task<Status> synchronize_mapped_stores(MountState& state, KernelNodeId node) {
   if (!may_have_dirty_pages(state, node) ||
-      (co_await try_write_pages(state, std::vector(1, node), fdatasync)).empty())
+      (co_await try_call_with_files(state, std::vector(1, node), fdatasync)).empty())
     co_return Status();
   co_return co_await drop_mapped_pages(state, node);
 }

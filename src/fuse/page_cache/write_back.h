@@ -11,10 +11,18 @@ namespace reelfs::fuse {
 // True if the node has a handle that can be mapped for writing. The kernel does not report a
 // mapping.
 [[nodiscard]] bool has_read_write_handle(const MountState& state, KernelNodeId node);
-// The same, if the node may also have pages.
+// Returns the file of such a handle in a live session, or null.
+[[nodiscard]] SessionFilePointer find_read_write_file(const MountState& state, KernelNodeId node);
+// Like has_read_write_handle, if the node may also have pages.
 [[nodiscard]] bool may_have_dirty_pages(MountState& state, KernelNodeId node);
 // True if the node's pages may have data that will never be committed.
 [[nodiscard]] bool has_failed_writable_handle(const MountState& state, KernelNodeId node);
+
+// Calls `function` with a descriptor of the daemon for each of `nodes`. Returns those for which
+// that or the open fails, or which have a lease.
+Task<std::vector<KernelNodeId>> try_call_with_files(MountState& state,
+                                                    std::vector<KernelNodeId> nodes,
+                                                    int (*function)(int));
 
 // Makes the kernel write back and drop the node's pages if any can be dirty, and waits until the
 // session has buffered those writes, or has recorded their loss.
@@ -27,8 +35,11 @@ Task<Status> drop_all_mapped_pages(MountState& state, KernelNodeId node);
 Task<Status> collect_mapped_stores(MountState& state, KernelNodeId node);
 // The same for several files, whose inode locks the caller of the request must not hold.
 Task<Status> collect_stores_of_files(MountState& state, std::vector<KernelNodeId> nodes);
-// The same for one file under the inode lock, which the caller of the request must not hold. It
-// then waits for no request of another file.
+// Completes that on a kernel that writes back copies, where a thread that starts to truncate, sync
+// or close a file withholds them without a request. The caller must hold no inode lock.
+Task<Status> collect_withheld_write_backs(MountState& state, std::vector<KernelNodeId> nodes);
+// Like collect_mapped_stores, but under the inode lock, which the caller of the request must not
+// hold. It then waits for no request of another file.
 Task<Status> synchronize_mapped_stores(MountState& state, KernelNodeId node);
 // The same wait for the pages that have been invalidated or unmapped.
 Task<Status> collect_invalidated_pages(MountState& state, KernelNodeId node);

@@ -41,9 +41,9 @@ void RequestGate::transfer_state(auto& archive) {
 }
 
 void OpenFileSynchronizer::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive, (truncating_opens_, uncollected_nodes_), state_, index_,
-                          attached_session_, refresh_permits_, refresh_count_, collection_mutex_,
-                          newest_collection_);
+  REELFS_TRANSFER_MEMBERS(archive, (truncating_opens_, uncollected_nodes_), state_, writable_cache_,
+                          running_opens_, index_, attached_session_, refresh_permits_,
+                          refresh_count_, collection_mutex_, newest_collection_);
 }
 
 void FileHandle::transfer_state(auto& archive) {
@@ -112,6 +112,7 @@ Status load_mount_state(MountState& state, std::string_view saved_state) {
     const FileHandle& handle = state.files.get_handle(id);
     state.file_synchronizer.get_index().add_handle(handle.current->file->get_inode(), id,
                                                    handle.node);
+    state.file_synchronizer.get_writable_cache().record_pages(handle.node);
   }
   return {};
 }

@@ -16,7 +16,7 @@ void SystemCall::transfer_state(auto& archive) {
 void RecentLookups::Lookup::transfer_state(auto& archive) {
   REELFS_TRANSFER_MEMBERS(
       archive, (name, inode, directory_reply, time, is_rename_name, is_in_retry, is_second_name,
-                precedes_walk, ends_call, permissions, refusal));
+                precedes_walk, ends_call, permissions, refusal, change_counter));
 }
 
 void RecentLookups::transfer_state(auto& archive) {

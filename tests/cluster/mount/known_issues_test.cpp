@@ -151,9 +151,7 @@ TEST_F(MountBlockedJobTest, NoUnreadChangeAppliesAfterTheDaemonHasDied) {
   ASSERT_TRUE(run_script(fmt::format(
       R"(sed -i '/^addresses/c addresses = ["{}"]\ndiscover_nodes = false' cluster/client.toml)",
       get_node(0).address)));
-  // During the removal of an open file, a thread of the daemon waits for its inode lock. On
-  // Linux 6.18 no signal ends that wait, so the daemon would not exit while the node is paused.
-  EXPECT_TRUE(run_beside_blocked_job(R"(close(F); unlink("frame"))", R"sh(
+  EXPECT_TRUE(run_beside_blocked_job(R"(unlink("frame"))", R"sh(
     kill -KILL $daemon_pid
     wait $daemon_pid || true
     kill -CONT $node_pid

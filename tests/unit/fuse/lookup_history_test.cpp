@@ -56,6 +56,17 @@ CO_TEST_F(LookupHistoryTest, FailedLookupReplacesEarlierDirectory) {
   EXPECT_EQ(lookups.resolve_name(name_).directory, InodeId());
 }
 
+CO_TEST_F(LookupHistoryTest, LinksOfAFileThatHasChangedBetweenTheirLookupsAreNotPaired) {
+  const KernelName source{kRootNode, "source"};
+  for (const uint64_t change_counter : {1, 2}) {
+    Attributes file{.inode = InodeId(20), .link_count = 2, .change_counter = 1};
+    co_await history_.record_lookup(kUninspectableThread, source, file);
+    file.change_counter = change_counter;
+    co_await history_.record_lookup(kUninspectableThread, name_, file);
+    EXPECT_EQ(history_.find_other_link(kUninspectableThread) == source, change_counter == 1);
+  }
+}
+
 CO_TEST_F(LookupHistoryTest, SecondNameOfOneFileGetsAnAliasWithoutAnInspection) {
   const Attributes file{.inode = InodeId(20)};
   EXPECT_FALSE(co_await history_.record_lookup(kUninspectableThread, {kRootNode, "source"}, file));

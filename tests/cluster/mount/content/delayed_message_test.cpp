@@ -157,6 +157,21 @@ TEST_F(MountDelayedMessageTest, AppendAfterARemoteTruncationExposesNoPadding) {
   EXPECT_EQ(read_range_text(local_, 0, 6), "new");
 }
 
+// The dirty page stays in the cache until its write-back has a reply.
+TEST_F(MountDelayedMessageTest, ExtensionOfADirtyPageExposesNoPadding) {
+  ASSERT_EQ(ftruncate(local_.get_value(), 3), 0);
+  const SharedMapping mapping(local_, 3);
+  mapping.store_text(0, "own");
+  ASSERT_TRUE(write_file_text(remote_, "new", 3));
+  const auto completion = start_delayed_call(
+      sizeof(fuse_write_out), [&] { EXPECT_EQ(ftruncate(local_.get_value(), kOldSize), 0); });
+  EXPECT_EQ(read_range_text(local_, 0, 6), "ownnew");
+  std::filesystem::remove(get_path("delayed"));
+  completion.wait();
+  ASSERT_EQ(mapping.synchronize_pages(), 0);
+  EXPECT_EQ(read_range_text(open_file("b/file"), 0, 6), "ownnew");
+}
+
 TEST_F(MountDelayedMessageTest, TruncatingOpenWritesNoPageBackAfterItsTruncation) {
   const SharedMapping mapping(local_, 3);
   mapping.store_text(0, "old");
@@ -178,6 +193,36 @@ TEST_F(MountDelayedMessageTest, ShortReadDuringAnExtendingWriteReturnsItsContent
   EXPECT_EQ(read_range_text(local_, 0, 3), "xxx");
   std::filesystem::remove(get_path("delayed"));
   completion.wait();
+}
+
+// The create finds a FIFO, whose repeated open sends no request. The next call has equal arguments.
+TEST_F(MountDelayedMessageTest, EntryThatWonACreateRaceIsNotReturnedToTheNextCall) {
+  std::ofstream(get_path("creator.py")) << R"py(
+import concurrent.futures, ctypes, os, stat, time
+base, path = os.getcwd(), ctypes.create_string_buffer(4096)
+os.mkdir("b/shot")
+open("b/shot/new", "w").close()
+os.chdir("a/shot")
+def open_type(name):
+    path.value = name.encode()
+    libc = ctypes.CDLL(None)
+    arguments = (-100, ctypes.addressof(path), os.O_CREAT | os.O_RDWR, 0o644, 0, 0)
+    openat_number = {"x86_64": 257, "aarch64": 56}[os.uname().machine]
+    return stat.S_IFMT(os.fstat(libc.syscall(*map(ctypes.c_long, (openat_number, *arguments)))).st_mode)
+def open_twice():
+    assert open_type(f"{base}/a/shot/x") == stat.S_IFIFO
+    os.rename(f"{base}/b/shot/new", f"{base}/b/shot/x")
+    assert open_type("x") == stat.S_IFREG
+open(f"{base}/delay-16", "w").close()
+with concurrent.futures.ThreadPoolExecutor(1) as executor:
+    calls = executor.submit(open_twice)
+    while not os.path.exists(f"{base}/delayed"):
+        time.sleep(0.01)
+    os.mkfifo(f"{base}/b/shot/x")
+    os.unlink(f"{base}/delayed")
+    calls.result()
+)py";
+  EXPECT_TRUE(run_script("python3 creator.py"));
 }
 
 // The parameter is true if an open precedes the store.

@@ -1,13 +1,11 @@
 // A lock on one file that protects other files of the mount.
-#include <gtest/gtest-spi.h>
 #include <linux/fuse.h>
-#include <sys/inotify.h>
-#include <sys/ioctl.h>
 #include <sys/mount.h>
 
 #include <csignal>
 #include <thread>
 
+#include "cluster/support/guest_mount_fixture.h"
 #include "cluster/support/mount_lock_file_fixture.h"
 #include "runtime/real/wait_until.h"
 
@@ -61,19 +59,6 @@ TEST_F(MountLockFileTest, GrantRefreshesAFileThatEarlierGrantsFoundUnchanged) {
     EXPECT_EQ(read_descriptor_size(file, AT_STATX_DONT_SYNC), content.size());
     ASSERT_EQ(change_flock(lock_file, LOCK_UN), 0);
   }
-}
-
-// The last check is expected to fail: the kernel does not tell the mount which files are dirty.
-TEST_F(MountLockFileTest, KnownIssueUnlockOpensNoUnchangedFile) {
-  const FileDescriptor file = open_file("a/data");
-  ASSERT_EQ(read_file_text(file), "old");
-  const FileDescriptor lock_file = open_locked_file("a/lock");
-  const FileDescriptor events(inotify_init1(IN_CLOEXEC));
-  ASSERT_GE(inotify_add_watch(events.get_value(), get_path("a/data").c_str(), IN_OPEN), 0);
-  ASSERT_EQ(change_flock(lock_file, LOCK_UN), 0);
-  int event_byte_count = 0;
-  ASSERT_EQ(ioctl(events.get_value(), FIONREAD, &event_byte_count), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(event_byte_count, 0), "event_byte_count");
 }
 
 TEST_F(MountLockFileTest, UnlockDowngradeAndCloseCommitMappedStores) {
@@ -286,6 +271,56 @@ TEST_F(MountDelayedLockFileTest, HolderHasTheSizeOfAFileWhoseOpenOverlappedTheGr
   EXPECT_EQ(read_descriptor_size(file, AT_STATX_DONT_SYNC), 5);
 }
 
+// The name appears after the kernel's lookup. The create has opened its file, and waits for the
+// invalidation of the pages.
+TEST_F(MountDelayedLockFileTest, HolderHasTheSizeOfAFileWhoseCreateOverlappedTheGrant) {
+  const FileDescriptor lock_file = open_file("a/lock");
+  const auto is_delayed = [&] { return std::filesystem::exists(get_path("delayed")); };
+  const FileDescriptor directory = open_file("a", O_PATH);
+  for (const int flags : {O_RDWR | O_CREAT, O_RDWR | O_CREAT | O_TRUNC}) {
+    const std::string name = fmt::format("link{}", flags);
+    ASSERT_FALSE(read_file_text(open_file("a/data", O_RDONLY)).empty());
+    ASSERT_TRUE(run_script("printf 1 >>b/data"));
+    // The reply follows those to the requests of the close.
+    ASSERT_TRUE(run_script("stat a/data"));
+    FileDescriptor file;
+    std::jthread opener([&] {
+      EXPECT_TRUE(open_file(fmt::format("delay-{}", sizeof(fuse_out_header))).is_open());
+      file = FileDescriptor(openat(directory.get_value(), name.c_str(), flags | O_CLOEXEC, 0644));
+    });
+    EXPECT_TRUE(wait_until(is_delayed));
+    EXPECT_TRUE(run_script("ln b/data b/" + name));
+    delay_next_reply(sizeof(fuse_notify_inval_inode_out));
+    std::filesystem::remove(get_path("delayed"));
+    EXPECT_TRUE(wait_until(is_delayed));
+    EXPECT_TRUE(run_script("flock b/lock sh -c 'printf 2 >>b/data'"));
+    EXPECT_EQ(change_flock(lock_file, LOCK_EX), 0);
+    std::filesystem::remove(get_path("delayed"));
+    opener.join();
+    EXPECT_EQ(read_descriptor_size(file, AT_STATX_DONT_SYNC),
+              std::filesystem::file_size(get_path("b/data")));
+    EXPECT_EQ(change_flock(lock_file, LOCK_UN), 0);
+  }
+}
+
+// The open has truncated the file, and waits for the invalidation of its pages.
+TEST_F(MountDelayedLockFileTest, HolderHasTheSizeOfAFileWhoseTruncatingOpenOverlappedTheGrant) {
+  const FileDescriptor lock_file = open_file("a/lock");
+  ASSERT_EQ(read_file_text(open_file("a/data", O_RDONLY)), "old");
+  ASSERT_TRUE(run_script("printf changed >b/data"));
+  delay_next_reply(sizeof(fuse_notify_inval_inode_out));
+  FileDescriptor file;
+  std::jthread opener([&] { file = open_file("a/data", O_RDWR | O_TRUNC); });
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("delayed")); }));
+  EXPECT_TRUE(run_script("test ! -s b/data; flock b/lock sh -c 'printf new >>b/data'"));
+  std::jthread locker([&] { EXPECT_EQ(change_flock(lock_file, LOCK_EX), 0); });
+  EXPECT_TRUE(run_script("while flock -n b/lock true; do sleep 0.01; done"));
+  std::filesystem::remove(get_path("delayed"));
+  opener.join();
+  locker.join();
+  EXPECT_EQ(read_descriptor_size(file, AT_STATX_DONT_SYNC), 3);
+}
+
 // The kernel sets its size to 0 when the caller of the open next runs.
 TEST_F(MountDelayedLockFileTest, HolderHasTheSizeOfAWriteThatOverlappedATruncatingOpen) {
   const FileDescriptor file = open_file("a/data");
@@ -300,6 +335,41 @@ TEST_F(MountDelayedLockFileTest, HolderHasTheSizeOfAWriteThatOverlappedATruncati
     ASSERT_EQ(change_flock(lock_file, LOCK_EX), 0);
     EXPECT_EQ(read_descriptor_size(file, AT_STATX_DONT_SYNC), 3);
   }
+}
+
+// The truncation waits for an earlier write-back, and Linux 6.1 withholds later ones meanwhile.
+TEST_F(GuestMountTest, UnlockCommitsAStoreWhileATruncationHasSentNoRequest) {
+  EXPECT_TRUE(run_in_guest("library=" DELAYED_MESSAGE_LIBRARY R"sh(
+    mkdir c
+    (cd "$OLDPWD"; REELFS_DELAY_DIRECTORY=/mnt LD_PRELOAD=$library \
+      reelfs mount --config cluster/client.toml --busy-poll 0 /mnt/c)
+    head -c 8192 /dev/zero >b/data
+    python3 - <<'END'
+import concurrent.futures, ctypes, fcntl, mmap, os, pathlib, threading, time
+SYNC_FILE_RANGE_WRITE, WRITE_REPLY_LENGTH = 2, 24
+file, lock = os.open("c/data", os.O_RDWR), os.open("c/lock", os.O_RDWR | os.O_CREAT)
+mapping = mmap.mmap(file, 0)
+fcntl.flock(lock, fcntl.LOCK_EX)
+mapping[0] = mapping[4096] + 1
+pathlib.Path(f"delay-{WRITE_REPLY_LENGTH}").touch()
+assert ctypes.CDLL(None).sync_file_range(file, ctypes.c_long(0), ctypes.c_long(0), SYNC_FILE_RANGE_WRITE) == 0
+while not os.path.exists("delayed"):
+    time.sleep(0.01)
+def read_after_unlock():
+    fcntl.flock(lock, fcntl.LOCK_UN)
+    return pathlib.Path("b/data").read_bytes()[4096]
+with concurrent.futures.ThreadPoolExecutor(1) as truncator, concurrent.futures.ThreadPoolExecutor(1) as holder:
+    status = pathlib.Path(f"/proc/{truncator.submit(threading.get_native_id).result()}/status")
+    truncator.submit(os.ftruncate, file, 8192)
+    while "State:\tD" not in status.read_text():
+        time.sleep(0.01)
+    mapping[4096] = 2
+    stored_value = holder.submit(read_after_unlock)
+    concurrent.futures.wait([stored_value], timeout=3)
+    os.unlink("delayed")
+assert stored_value.result() == 2
+END
+  )sh"));
 }
 
 using MountUnavailableShardTest = ClusterFixture;

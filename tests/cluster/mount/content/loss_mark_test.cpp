@@ -24,7 +24,7 @@ class MountLossMarkTest : public MountOpenFilesTest {
     return run_script(fmt::format("node_pid={}; fault() {{ {}; }}", get_node(0).pid, fault) + R"sh(
       source functions
       start_daemon c
-      trap 'kill -CONT $daemon_pid || true; fusermount3 -quz c' EXIT
+      trap 'kill -CONT $daemon_pid || true; fusermount3 -quz c || true' EXIT
       mkfifo to_writer from_writer
       exec 4<>to_writer 5<>from_writer
       perl -e 'open(F, ">c/temporary") && flock(F, 2) or die $!; $| = 1;
@@ -77,6 +77,42 @@ TEST_F(MountLossMarkTest, NoFrameIsReplacedWithTheFileOfADeadDaemon) {
   ASSERT_TRUE(lose_write_by_fault(fmt::format("kill -KILL $daemon_pid; {}", kStartNodeCommand)));
   EXPECT_EQ(rename_path("b/temporary", "b/frame"), EIO);
   EXPECT_EQ(read_file_text(open_file("b/frame")), "finished");
+}
+
+// The daemon gives up after 30 s.
+TEST_F(MountLossMarkTest, NoFrameIsReplacedWithTheFileOfADaemonThatHasStoppedInAnOutage) {
+  ASSERT_TRUE(run_script("printf finished >b/frame"));
+  ASSERT_TRUE(lose_write_by_fault(fmt::format(R"sh(
+    kill -TERM $daemon_pid; kill -CONT $daemon_pid
+    wait $daemon_pid && exit 1
+    mountpoint -q c && exit 1
+    {})sh",
+                                              kStartNodeCommand)));
+  EXPECT_EQ(rename_path("b/temporary", "b/frame"), EIO);
+  EXPECT_EQ(read_file_text(open_file("b/frame")), "finished");
+}
+
+TEST_F(MountLossMarkTest, CloseDuringAStopWaitsForTheBufferedWrite) {
+  ASSERT_TRUE(lose_write_by_fault(fmt::format(R"sh(
+    kill -TERM $daemon_pid; kill -CONT $daemon_pid
+    until {{ timeout -s KILL 0.2 stat -f c 2>&1 || true; }} | grep 'not connected'; do :; done
+    echo >&4
+    timeout 1 tail --pid=$writer_pid -s 0.05 -f /dev/null && exit 1
+    {})sh",
+                                              kStartNodeCommand)));
+  EXPECT_EQ(read_file_text(open_file("b/temporary")), "lost");
+}
+
+TEST_F(MountLossMarkTest, MarkOfADeadDaemonIsStoredAfterAForcedUnmount) {
+  ASSERT_TRUE(run_script("printf finished >b/frame"));
+  ASSERT_TRUE(lose_write_by_fault(fmt::format(R"sh(
+    supervisor_pid=$(cat /proc/$daemon_pid/task/*/children | tr -d ' ')
+    kill -KILL $daemon_pid
+    umount -fc c || true
+    {}
+    while [[ -e /proc/$supervisor_pid/exe ]]; do sleep 0.02; done)sh",
+                                              kStartNodeCommand)));
+  EXPECT_EQ(rename_path("b/temporary", "b/frame"), EIO);
 }
 
 TEST_F(MountLossMarkTest, DeadDaemonMarksNoSyncedFile) {

@@ -102,6 +102,20 @@ TEST_F(MovedDirectoryTest, CallerOutsideTheDaemonsPidNamespaceFollowsTheMove) {
   )sh") + kMovedShotScript));
 }
 
+TEST_F(MovedDirectoryTest, RenameOntoItselfOutsideTheDaemonsPidNamespaceKeepsTheDirectory) {
+  EXPECT_TRUE(run_script(R"sh(
+    umount a
+    unshare --pid --fork reelfs mount --foreground --config cluster/client.toml a &>/dev/null &
+    until mountpoint -q a; do kill -0 $!; sleep 0.05; done
+    for show in show{1..5}; do
+      mkdir -p b/$show/old; touch b/$show/old/frame
+      perl -e '$show = shift; open(D, "a/$show/old") && rename("b/$show/old", "b/$show/shot") &&
+        rename("a/$show/shot", "a/$show/shot") && mkdir("a/$show/shot/new") or die $!' $show
+      test "$(ls -m a/$show/shot)" = "frame, new"
+    done
+  )sh"));
+}
+
 // tar opens each directory with O_PATH to set its mode.
 TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsAfterManyPathDescriptors) {
   EXPECT_TRUE(run_script(fmt::format("open_flags={}", O_PATH) + R"sh(

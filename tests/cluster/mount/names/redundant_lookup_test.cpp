@@ -80,6 +80,17 @@ TEST_F(MountSemanticsTest, KnownIssueRenameOverAnotherLinkOfAWatchedFileSendsAnE
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(event_size, 0), "event_size");
 }
 
+TEST_F(MountSemanticsTest, RenameBetweenTwoLinksNeedsNoRightToRemoveEither) {
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir -m 755 b/locked; mkdir -m 1777 b/sticky
+    for directory in locked sticky; do
+      touch b/$directory/first; ln b/$directory/{first,second}
+      perl -e 'chdir(shift) or die; $> = 9; rename("first", "second") or die $! for 1..3' a/$directory
+      stat b/$directory/{first,second}
+    done
+  )sh"));
+}
+
 TEST_F(GuestMountTest, RedundantLookupsHideNoRemoteChange) {
   EXPECT_TRUE(run_in_guest(std::string(kChangedSourceScript) + kRepeatedMissScript));
 }
