@@ -86,6 +86,9 @@ class LeaderContext {
   // As of the last round of the expiry.
   [[nodiscard]] const TrashSize& get_trash_size() const { return trash_size_; }
   void set_trash_size(const TrashSize& size) { trash_size_ = size; }
+  // The orphans from before this time are reclaimed, unless a client holds them.
+  [[nodiscard]] TimePoint get_reclamation_time() const { return reclamation_time_; }
+  void set_reclamation_time(TimePoint time) { reclamation_time_ = time; }
 
   // As proposed.
   [[nodiscard]] const snapshot::SnapshotState& get_snapshot_state() const {
@@ -117,6 +120,7 @@ class LeaderContext {
   snapshot::History history_{snapshot_state_};
   SpaceAdmission space_{router_, *leadership_, snapshot_state_};
   TrashSize trash_size_;
+  TimePoint reclamation_time_ = TimePoint::min();
   Suspension suspension_ = Suspension::kNone;
   WaitList resumption_waiters_;
 };

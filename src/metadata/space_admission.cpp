@@ -41,7 +41,10 @@ tl::unexpected<Error> make_rate_error(const WriteLimit& limit) {
 }  // namespace
 
 Status SpaceAdmission::admit_change(SpaceUse use, InodeId inode, uint64_t byte_count) {
-  if (use == SpaceUse::kNewData) RETURN_IF_ERROR(check_available_bytes(byte_count));
+  if (use == SpaceUse::kNewData) {
+    if (router_.get_available_bytes() == 0) router_.record_refused_write();
+    RETURN_IF_ERROR(check_available_bytes(byte_count));
+  }
   if (router_.get_write_limit().is_unlimited()) return {};
   const bool may_copy_rows = may_snapshot_have(inode);
   RETURN_IF_ERROR(check_limit(use, may_copy_rows));
@@ -51,7 +54,7 @@ Status SpaceAdmission::admit_change(SpaceUse use, InodeId inode, uint64_t byte_c
 
 Task<Status> SpaceAdmission::admit_entry_change(SpaceUse use, InodeId inode) {
   const ShardId shard = get_home_shard(inode);
-  if (!router_.get_write_limit().is_margin_exhausted || use >= SpaceUse::kGrowth ||
+  if (router_.get_write_limit().admits_growth() || use >= SpaceUse::kGrowth ||
       shard == leadership_.get_shard_id() || !may_snapshot_have(inode) ||
       router_.get_map().feature_version < kFeatureVersion5) {
     co_return admit_change(use, inode);
@@ -65,10 +68,11 @@ Status SpaceAdmission::check_limit(SpaceUse use, bool may_copy_rows) {
   const WriteLimit& limit = router_.get_write_limit();
   if (use == SpaceUse::kNewData
           ? limit.is_below_margin
-          : limit.is_margin_exhausted && (use == SpaceUse::kGrowth || may_copy_rows)) {
+          : !limit.admits_growth() && (use == SpaceUse::kGrowth || may_copy_rows)) {
     record_coverage("metadata.change_exceeds_margin");
+    const bool is_lasting = use == SpaceUse::kNewData || limit.is_margin_exhausted;
     return make_error(
-        has_shortage() ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
+        is_lasting && has_shortage() ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
         "a metadata disk has space only for deletions, of snapshots before their files");
   }
   // The requests that have waited together run together.

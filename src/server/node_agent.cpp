@@ -119,6 +119,7 @@ Task<NodeStatus> NodeAgent::collect_status() {
     status.request_count += part.request_count;
     status.shard_request_count += part.shard_request_count;
     status.connection_count += part.connection_count;
+    status.has_writes_awaiting_trash |= part.has_writes_awaiting_trash;
   }
   std::ranges::sort(status.replicas, {}, [](const auto& replica) { return replica.group.shard; });
   for (const ChunkGroupId group : context_.chunk_store->list_groups()) {
@@ -136,8 +137,11 @@ Task<NodeStatus> NodeAgent::collect_status() {
   write_limiter_.record_replicas(status.replicas, get_loop().get_time());
   if (router_.get_map().feature_version >= kFeatureVersion4)
     status.write_limit = write_limiter_.get_own_limit();
-  if (router_.get_map().feature_version >= kFeatureVersion5)
+  if (router_.get_map().feature_version >= kFeatureVersion5) {
     status.health = health_.get_health(get_loop().get_time());
+  } else {
+    status.write_limit.is_growth_suspended = false;
+  }
   status.scrub = context_.chunk_store->get_scrub_log().get_status(get_loop().get_wall_time());
   context_.statistics.set_value(status);
   co_return status;
@@ -162,6 +166,9 @@ Task<Result<NodeStatus>> NodeAgent::get_status(GetNodeStatusRequest request, boo
   co_await data_disks_.wait_for_label_checks();
   NodeStatus status = co_await collect_status();
   if (omits_health) status.health = {};
+  // Only the controller needs these, and earlier releases cannot decode them.
+  status.has_writes_awaiting_trash = false;
+  status.write_limit.is_growth_suspended = false;
   co_return status;
 }
 

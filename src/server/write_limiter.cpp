@@ -13,6 +13,9 @@ constexpr uint64_t kUnlimitedAvailableBytes = uint64_t{4} << 30;
 // Deletions must continue below the margin, so this part of the usable space always counts.
 constexpr uint64_t kMarginUseDivisor = 32;
 constexpr uint64_t kMinimumShardBytesPerSecond = 4096;
+// Writes may use this part of the margin during kMarginExhaustionDelay. The minimum rate would use
+// half the margin of a small disk, which then has no space for a compaction.
+constexpr uint64_t kMarginBudgetDivisor = 8;
 // A voter leaves this long before its writes would reach the margin. That covers an unfinished move
 // of its shard, and leaves a usable rate if the cluster becomes full first.
 constexpr std::chrono::duration<double> kEvacuationTime = 30s;
@@ -47,6 +50,7 @@ void WriteLimiter::record_space(const raft::SpaceMeasurement& space, TimePoint n
   // The output of a compaction fits without the reserve.
   const uint64_t margin_bytes = space.reserve_bytes + space.get_margin_bytes();
   if (space.usable_bytes >= margin_bytes) above_margin_time_ = now;
+  update_margin_budget(space);
   recovery_margin_bytes_ = space.low_space_bytes / kRecoveryMarginDivisor;
   update_write_forecast(space.written_bytes, now);
   own_limit_ = {};
@@ -68,7 +72,25 @@ void WriteLimiter::record_space(const raft::SpaceMeasurement& space, TimePoint n
   own_limit_ = {.shard_bytes_per_second = compute_rate(replicas_.size()),
                 .active_shard_bytes_per_second = compute_rate(active_count),
                 .is_below_margin = space.usable_bytes < margin_bytes || is_margin_threatened,
-                .is_margin_exhausted = now - above_margin_time_ >= kMarginExhaustionDelay};
+                .is_margin_exhausted = now - above_margin_time_ >= kMarginExhaustionDelay,
+                .is_growth_suspended = is_margin_budget_spent_};
+}
+
+void WriteLimiter::update_margin_budget(const raft::SpaceMeasurement& space) {
+  const uint64_t margin_bytes = space.reserve_bytes + space.get_margin_bytes();
+  const uint64_t budget_bytes = space.get_margin_bytes() / kMarginBudgetDivisor;
+  const bool has_margin = space.usable_bytes >= margin_bytes;
+  // If another program has taken the space of a compaction at once, a wait cannot preserve it.
+  if (has_margin) {
+    above_margin_written_bytes_ = space.written_bytes;
+  } else if (had_margin_ &&
+             space.usable_bytes < space.reserve_bytes + space.get_out_of_space_bytes()) {
+    above_margin_written_bytes_.reset();
+  }
+  had_margin_ = has_margin;
+  is_margin_budget_spent_ = above_margin_written_bytes_ &&
+                            space.written_bytes - *above_margin_written_bytes_ >= budget_bytes &&
+                            space.usable_bytes + budget_bytes < margin_bytes;
 }
 
 void WriteLimiter::record_cluster_limit(const WriteLimit& limit, TimePoint now) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <map>
+#include <optional>
 #include <span>
 
 #include "base/time.h"
@@ -40,6 +41,7 @@ class WriteLimiter {
   };
 
   void update_write_forecast(uint64_t written_bytes, TimePoint now);
+  void update_margin_budget(const raft::SpaceMeasurement& space);
 
   std::map<ShardId, ReplicaActivity> replicas_;
   // What the log is expected to write during an evacuation, and the sample that last updated it.
@@ -49,6 +51,10 @@ class WriteLimiter {
   WriteLimit own_limit_;
   // When the disk last had its margin.
   TimePoint above_margin_time_;
+  // SpaceMeasurement::written_bytes at that time. Without it, no budget applies.
+  std::optional<uint64_t> above_margin_written_bytes_ = 0;
+  bool had_margin_ = true;
+  bool is_margin_budget_spent_ = false;
   uint64_t recovery_margin_bytes_ = 0;
   bool is_disk_full_ = false;
   WriteLimit cluster_limit_;

@@ -73,6 +73,13 @@ bool ShardRouter::can_bypass_full_disks() const {
   return get_loop().get_time() < start_time_ + kAvailableBytesLifetime;
 }
 
+bool ShardRouter::has_writes_awaiting_trash() const {
+  // A refused write is sent again within this time.
+  constexpr Duration kRefusedWriteRetryTimeout = 3s;
+  return trash_pressure_.returning_bytes > 0 &&
+         refused_write_time_ > get_loop().get_time() - kRefusedWriteRetryTimeout;
+}
+
 void ShardRouter::set_available_bytes(uint64_t byte_count, uint64_t total_bytes) {
   total_bytes_ = total_bytes;
   available_bytes_ = byte_count;
@@ -280,6 +287,11 @@ Task<> ShardRouter::search_leader(Route& route) {
     candidates.insert(candidates.end(), info.leaving_replicas.begin(), info.leaving_replicas.end());
     if (route.hinted_leader && std::ranges::count(candidates, *route.hinted_leader) == 0) {
       candidates.push_back(*route.hinted_leader);
+    }
+    // A forced recovery can restart the controller here, before any map lists this node.
+    if (route.shard == kControllerShard && route.failed_round_count > 0 && own_node_ != kNoNode &&
+        std::ranges::count(candidates, own_node_) == 0) {
+      candidates.push_back(own_node_);
     }
     TaskScope polls;
     for (const NodeId node : candidates) polls.spawn_task(poll_replica(route, node));

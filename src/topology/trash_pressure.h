@@ -8,10 +8,12 @@
 
 namespace reelfs {
 
-// Both include an estimate of the size of the metadata.
 struct TrashSize {
+  // Both include an estimate of the size of the metadata.
   uint64_t file_bytes = 0;
   uint64_t directory_bytes = 0;
+  // The shard may have expired files that it has not reclaimed yet.
+  bool is_reclaiming = false;
 };
 
 struct TrashPressure {

@@ -77,6 +77,8 @@ Task<Status> OrphanReclaimer::run_cycles() {
   // answer of a home shard includes those. No session has the id 0, so it answers at once.
   await_other_home_shards(inherited_cycle, {.round = ReportRound(), .sessions = {Interval()}});
   CO_RETURN_IF_ERROR(co_await finish_cycle(std::move(inherited_cycle), /*is_logged=*/true));
+  // When the cycles last began with the first orphan.
+  TimePoint scan_start_time;
   while (true) {
     while (!has_new_orphans_ && !has_held_orphans_) co_await orphan_waiter_.wait();
     co_await wait_for_next_poll(kIdleCyclePause);
@@ -85,6 +87,7 @@ Task<Status> OrphanReclaimer::run_cycles() {
     const bool is_logged = std::exchange(has_new_orphans_, next_orphan_ != InodeId());
     has_held_orphans_ = false;
     retained_inodes_.clear();
+    if (next_orphan_ == InodeId()) scan_start_time = get_loop().get_time();
     ReclamationCycle cycle;
     CO_ASSIGN_OR_RETURN(cycle.orphans, co_await list_orphans());
     if (should_pace_cycles(leader_) && !cycle.orphans.empty()) {
@@ -95,6 +98,7 @@ Task<Status> OrphanReclaimer::run_cycles() {
     }
     await_other_home_shards(cycle, {.sessions = {kAllValues}});
     CO_RETURN_IF_ERROR(co_await finish_cycle(std::move(cycle), is_logged));
+    if (next_orphan_ == InodeId()) leader_.set_reclamation_time(scan_start_time);
   }
 }
 

@@ -53,7 +53,11 @@ class TrashExpirer {
                         co_await leadership_.evaluate_step([](storage::View& view) {
                           return Result<TrashState>(load_state(view));
                         }));
-    leader_.set_trash_size(state.estimate_size());
+    TrashSize size = state.estimate_size();
+    // An earlier leader may have expired files.
+    if (!expiry_time_ && get_retention() > Duration()) expiry_time_ = start_time_;
+    size.is_reclaiming = expiry_time_ && leader_.get_reclamation_time() < *expiry_time_;
+    leader_.set_trash_size(size);
     co_return state;
   }
 
@@ -150,6 +154,7 @@ class TrashExpirer {
       return Status();
     };
     CO_RETURN_IF_ERROR(co_await leadership_.evaluate_step(make_orphan, &receipt));
+    expiry_time_ = get_loop().get_time();
     observer_.record_orphan();
     co_return Status();
   }
@@ -158,7 +163,10 @@ class TrashExpirer {
   storage::Leadership& leadership_;
   EffectObserver& observer_;
   MapLease& map_lease_;
-  TimePoint tick_time_ = get_loop().get_time();
+  const TimePoint start_time_ = get_loop().get_time();
+  TimePoint tick_time_ = start_time_;
+  // When a row last became an orphan.
+  std::optional<TimePoint> expiry_time_;
   // Scans start here, so that they do not visit the tombstones of expired rows.
   TrashSequence first_sequence_;
   // Only directories precede it.

@@ -36,5 +36,26 @@ TEST(WriteLimiterTest, DiskThatIsLowOnSpaceReportsItsMarginBeforeWritesReachIt) 
   EXPECT_FALSE(is_below_margin(1100, 100));
 }
 
+TEST(WriteLimiterTest, GrowthIsSuspendedOnceWritesHaveUsedAnEighthOfTheMargin) {
+  // The margin is 1,600 KiB.
+  const auto is_suspended = [](std::initializer_list<std::pair<uint64_t, uint64_t>> samples) {
+    WriteLimiter limiter{TimePoint()};
+    limiter.record_replicas(std::vector<controller::ReplicaStatus>(1), TimePoint());
+    for (const auto& [usable_kib, written_kib] : samples) {
+      limiter.record_space({.usable_bytes = usable_kib << 10,
+                            .low_space_bytes = 3200 << 10,
+                            .written_bytes = written_kib << 10},
+                           TimePoint());
+    }
+    return limiter.get_own_limit().is_growth_suspended;
+  };
+  EXPECT_TRUE(is_suspended({{1600, 5000}, {1390, 5210}}));
+  // A compaction has freed the space again.
+  EXPECT_FALSE(is_suspended({{1600, 5000}, {1390, 5210}, {1450, 5300}}));
+  // Another program has taken the space.
+  EXPECT_FALSE(is_suspended({{1600, 5000}, {1000, 5100}}));
+  EXPECT_FALSE(is_suspended({{1600, 5000}, {100, 5000}, {50, 6000}}));
+}
+
 }  // namespace
 }  // namespace reelfs::server
