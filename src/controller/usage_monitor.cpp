@@ -91,6 +91,7 @@ Task<> UsageMonitor::update_levels() {
       co_await metadata::usage::read_quota_usage(router_, quotas);
   const TimePoint now = get_loop().get_time();
   std::map<InodeId, ExcessTimes> previous_times = std::exchange(excess_times_, {});
+  std::map<InodeId, QuotaLevel> previous_levels = std::exchange(justified_levels_, {});
   // Each quota as it was read, and its new level.
   std::vector<std::pair<Quota, QuotaLevel>> changes;
   for (size_t index = 0; index < quotas.size(); ++index) {
@@ -98,7 +99,11 @@ Task<> UsageMonitor::update_levels() {
     ExcessTimes& times = excess_times_[quota.directory] = previous_times[quota.directory];
     if (!totals[index].has_value() && !has_error(totals[index], ErrorCode::kStaleInode)) continue;
     const QuotaLevel justified_level = quota.compute_level(totals[index].value_or(TreeUsage()));
-    QuotaLevel new_level = std::min(quota.level, justified_level);
+    // One low total may lack a tree that is being moved.
+    const QuotaLevel previous_level =
+        previous_levels.contains(quota.directory) ? previous_levels[quota.directory] : quota.level;
+    justified_levels_[quota.directory] = justified_level;
+    QuotaLevel new_level = std::min(quota.level, std::max(justified_level, previous_level));
     for (const QuotaLevel level : {QuotaLevel::kRefusesCreates, QuotaLevel::kRefusesGrowth}) {
       if (level > justified_level) {
         times.erase(level);

@@ -40,6 +40,8 @@ class UsageMonitor {
   std::function<const ClusterMap&()> get_map_;
   MapChanger change_map_;
   std::map<InodeId, ExcessTimes> excess_times_;
+  // The levels that the last totals have justified.
+  std::map<InodeId, QuotaLevel> justified_levels_;
 };
 
 }  // namespace reelfs::controller

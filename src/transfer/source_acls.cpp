@@ -1,6 +1,7 @@
 #include "transfer/source_acls.h"
 
 #include <linux/xattr.h>
+#include <sys/stat.h>
 
 #include "nfs/acl_translation.h"
 #include "nfs/owner_names.h"
@@ -42,7 +43,12 @@ Status apply_acl(std::string_view name, std::string_view value, FileType type,
                  Permissions& permissions) {
   if (name == kNfsAclName) {
     ASSIGN_OR_RETURN(nfs::PosixAcls acls, translate_nfs_acl(value, type));
+    const uint16_t source_mask = permissions.mode & S_IRWXG;
     set_access_acl(permissions, acls.access_acl);
+    // An NFSv4 ACL has only the effective rights, so a wider mask is known from the mode alone.
+    if (!permissions.acls.masked_entries.empty() &&
+        (permissions.mode & S_IRWXG & ~source_mask) == 0)
+      permissions.mode |= source_mask;
     permissions.acls.default_acl = std::move(acls.default_acl);
     return {};
   }

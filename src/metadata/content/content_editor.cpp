@@ -118,9 +118,10 @@ void ContentEditor::erase_within_block(uint64_t index, ByteRange range) {
 bool ContentEditor::can_write_inline(ByteRange range) const {
   if (range.end <= row_.inline_size) return true;
   if (range.end > std::min<uint64_t>(options_.inline_limit, kBlockSize)) return false;
-  // The inline row grows over the gap before the write, which must not contain an extent.
+  // The inline row grows over the gap before the write, which must not contain an extent. Neither
+  // may an overwrite of an extent allocate that gap, or a quota would refuse it.
   return range.begin <= row_.inline_size ||
-         clip_extents(reader_.load_block(0), {0, range.begin}).empty();
+         clip_extents(reader_.load_block(0), {0, range.end}).empty();
 }
 
 void ContentEditor::write_inline(uint64_t offset, const Bytes& data) {

@@ -23,6 +23,8 @@ struct ReportUsageRequest {
   std::vector<Contribution> contributions;
   // The directories with a contribution whose source CountPropagation has flagged, in order.
   std::vector<InodeId> flagged_directories;
+  // The directories whose totals follow a move, and are reported without waiting for a round.
+  std::vector<InodeId> urgent_directories;
 };
 
 // Returns the total of each directory, or nullopt if it was removed. The shard is their home.

@@ -51,11 +51,44 @@ Task<Status> Reporter::run_rounds() {
     CO_RETURN_IF_ERROR(co_await fold_deltas());
     CO_RETURN_IF_ERROR(co_await apply_acknowledgements());
     propagation_.record_round(tracker_.get_state(), tracker_.get_unreported_sources());
-    CO_ASSIGN_OR_RETURN(Batches batches, co_await prepare_batches());
-    for (auto& [receiver, reports] : batches)
-      leader_.spawn_task(send_batch(receiver, std::move(reports)));
-    co_await sleep_for(std::max(next_round_time - get_loop().get_time(), Duration()));
+    const std::set<Source>& sources = tracker_.get_unreported_sources();
+    CO_RETURN_IF_ERROR(co_await send_reports({sources.begin(), sources.end()}));
+    CO_RETURN_IF_ERROR(co_await send_urgent_reports_until(next_round_time));
   }
+}
+
+void Reporter::mark_total_urgent(InodeId directory) {
+  if (leader_.get_router().get_map().quotas.empty()) return;
+  urgent_sources_.insert({directory, SourceKind::kTotal});
+  request_urgent_reports();
+}
+
+void Reporter::request_urgent_reports() {
+  if (urgent_sources_.empty()) return;
+  are_urgent_reports_due_ = true;
+  urgent_report_waiter_.notify_all();
+}
+
+Task<Status> Reporter::send_urgent_reports_until(TimePoint deadline) {
+  do {
+    const Duration remaining_time = std::max(deadline - get_loop().get_time(), Duration());
+    if (!are_urgent_reports_due_) co_await urgent_report_waiter_.wait_for(remaining_time);
+    if (!std::exchange(are_urgent_reports_due_, false)) continue;
+    CO_RETURN_IF_ERROR(co_await apply_acknowledgements());
+    std::erase_if(urgent_sources_, [this](Source source) {
+      return !tracker_.get_unreported_sources().contains(source);
+    });
+    if (urgent_sources_.empty()) continue;
+    CO_RETURN_IF_ERROR(co_await send_reports({urgent_sources_.begin(), urgent_sources_.end()}));
+  } while (get_loop().get_time() < deadline);
+  co_return Status();
+}
+
+Task<Status> Reporter::send_reports(std::vector<Source> sources) {
+  CO_ASSIGN_OR_RETURN(Batches batches, co_await prepare_batches(std::move(sources)));
+  for (auto& [receiver, reports] : batches)
+    leader_.spawn_task(send_batch(receiver, std::move(reports)));
+  co_return Status();
 }
 
 Task<Status> Reporter::fold_deltas() {
@@ -116,9 +149,7 @@ void Reporter::apply_acknowledgement(storage::View& view, const Report& report) 
   if (is_current) view.erase_row(make_unreported_key(source));
 }
 
-Task<Result<Reporter::Batches>> Reporter::prepare_batches() {
-  std::vector<Source> sources(tracker_.get_unreported_sources().begin(),
-                              tracker_.get_unreported_sources().end());
+Task<Result<Reporter::Batches>> Reporter::prepare_batches(std::vector<Source> sources) {
   // No source is omitted from every full batch.
   if (sources.size() > kMaximumBatchSize) {
     const auto offset = static_cast<ptrdiff_t>(get_loop().generate_random() % sources.size());
@@ -129,7 +160,9 @@ Task<Result<Reporter::Batches>> Reporter::prepare_batches() {
       const LogIndex newest_index,
       co_await process_in_steps(leader_, sources.size(), [&](storage::View& view, size_t index) {
         std::optional<Report>& report = reports[index] = prepare_report(view, sources[index]);
-        if (report) report->flag_sequence = propagation_.get_sequence();
+        if (!report) return Status();
+        report->flag_sequence = propagation_.get_sequence();
+        report->is_urgent = urgent_sources_.contains(report->source);
         return Status();
       }));
   // A deposed leader may send: its successor reports the same sources, with higher batch numbers.
@@ -173,10 +206,12 @@ Task<> Reporter::send_batch(ShardId receiver, std::vector<Report> reports) {
     request.contributions.push_back(report.contribution);
     if (propagation_.is_flagged(report.source))
       request.flagged_directories.push_back(report.contribution.directory);
+    if (report.is_urgent) request.urgent_directories.push_back(report.contribution.directory);
   }
   std::ranges::sort(request.flagged_directories);
   if (co_await leader_.get_router().call_leader(receiver, std::move(request), kBatchTimeout)) {
     acknowledged_batches_[receiver] = {generation, std::move(reports)};
+    request_urgent_reports();
   } else {
     busy_receivers_.erase(receiver);
   }
@@ -205,6 +240,7 @@ Task<Result<rpc::Empty>> Reporter::accept_batch(ReportUsageRequest request) {
   CO_ASSIGN_OR_RETURN(
       const LogIndex newest_index,
       co_await process_in_steps(leader_, request.contributions.size(), accept_contribution));
+  for (const InodeId directory : request.urgent_directories) mark_total_urgent(directory);
   CO_RETURN_IF_ERROR(
       co_await leader_.get_leadership().confirm_step({newest_index, /*has_writes=*/true}));
   co_return rpc::Empty();

@@ -7,6 +7,7 @@
 #include "metadata/usage/count_propagation.h"
 #include "metadata/usage/messages.h"
 #include "metadata/usage/tracker.h"
+#include "runtime/wait_list.h"
 
 namespace reelfs::metadata::usage {
 
@@ -17,7 +18,9 @@ inline constexpr Duration kReportInterval = 1s;
 // report of its sources.
 class Reporter {
  public:
-  Reporter(LeaderContext& leader, const Tracker& tracker) : leader_(leader), tracker_(tracker) {}
+  Reporter(LeaderContext& leader, Tracker& tracker) : leader_(leader), tracker_(tracker) {
+    tracker.set_move_handler([this](InodeId directory) { mark_total_urgent(directory); });
+  }
 
   // Also runs the initial count. Ends with the leadership.
   Task<Status> run_rounds();
@@ -36,15 +39,22 @@ class Reporter {
     Contribution contribution;
     // CountPropagation::get_sequence when the value was read.
     uint64_t flag_sequence = 0;
+    bool is_urgent = false;
   };
   using Batches = std::map<ShardId, std::vector<Report>>;
 
+  // Until a move has reached the common ancestor from both sides, the totals count the moved tree
+  // twice or not at all. So while there are quotas, such totals do not wait for the next round.
+  void mark_total_urgent(InodeId directory);
+  void request_urgent_reports();
+  Task<Status> send_urgent_reports_until(TimePoint deadline);
+  Task<Status> send_reports(std::vector<Source> sources);
   // Adds Table::kUsageDelta to the local usage.
   Task<Status> fold_deltas();
   Task<Status> apply_acknowledgements();
   void apply_acknowledgement(storage::View& view, const Report& report) const;
   // Returns reports whose values and destinations are committed.
-  Task<Result<Batches>> prepare_batches();
+  Task<Result<Batches>> prepare_batches(std::vector<Source> sources);
   // Returns nullopt, and erases the mark of `source`, if no shard has or needs its value.
   std::optional<Report> prepare_report(storage::View& view, Source source) const;
   Task<> send_batch(ShardId receiver, std::vector<Report> reports);
@@ -58,6 +68,10 @@ class Reporter {
   std::set<ShardId> busy_receivers_;
   // With the generation of each.
   std::map<ShardId, std::pair<uint64_t, std::vector<Report>>> acknowledged_batches_;
+  std::set<Source> urgent_sources_;
+  // Set when a source has become urgent, or a receiver that it may need is no longer busy.
+  bool are_urgent_reports_due_ = false;
+  WaitList urgent_report_waiter_;
 };
 
 }  // namespace reelfs::metadata::usage

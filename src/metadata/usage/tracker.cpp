@@ -69,6 +69,10 @@ void Tracker::derive_writes(storage::View& view) {
 void Tracker::record_proposal(storage::View& view) {
   view.visit_writes(
       [this](std::string_view key, const std::optional<Bytes>& value) { record_row(key, value); });
+  for (const auto& [inode, old_charge, new_charge] : changes_) {
+    if (old_charge.usage.directory_count != 0 && new_charge.usage.directory_count != 0)
+      move_handler_(inode);
+  }
   std::erase_if(counts_, [](const auto& count) { return count.expired(); });
   for (const auto& weak_count : counts_) {
     PartialCount& count = *weak_count.lock();

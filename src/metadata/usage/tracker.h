@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -41,6 +42,10 @@ class Tracker final : public storage::StepObserver {
   void stage_delta(storage::View& view, InodeId directory, const TreeUsage& delta) const;
   // Keeps `count` current for as long as it exists.
   void maintain_count(const std::shared_ptr<PartialCount>& count) { counts_.push_back(count); }
+  // `handler` gets each directory whose parent a proposal has changed.
+  void set_move_handler(std::function<void(InodeId)> handler) {
+    move_handler_ = std::move(handler);
+  }
 
  private:
   struct ChargeChange {
@@ -61,6 +66,7 @@ class Tracker final : public storage::StepObserver {
   // Those of the running step.
   absl::InlinedVector<ChargeChange, 2> changes_;
   std::vector<std::weak_ptr<PartialCount>> counts_;
+  std::function<void(InodeId)> move_handler_;
 };
 
 // Runs `body` as a step of a background task, without confirmation.

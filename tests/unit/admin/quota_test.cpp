@@ -1,6 +1,5 @@
 // What quotas refuse, and when.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "admin/usage.h"
 #include "support/cluster_test.h"
@@ -92,16 +91,15 @@ TEST_F(QuotaTest, SaveThatBeganBeforeTheRefusalsFinishes) {
   EXPECT_TRUE(has_error(write_bytes(scene_, 20000, 1), ErrorCode::kQuotaExceeded));
 }
 
-TEST_F(QuotaTest, KnownIssueOverwriteAfterAHoleSucceeds) {
+TEST_F(QuotaTest, OverwriteAfterAHoleSucceeds) {
   const InodeId file =
       run_client(session_->create_entry({.entry = {shot_, "sparse"}})).value().inode;
   ASSERT_TRUE(is_ok(write_bytes(file, 10, 100000)));
   ASSERT_TRUE(wait_for_level(QuotaLevel::kRefusesGrowth));
-  const bool is_refused = has_error(write_bytes(file, 10, 50), ErrorCode::kQuotaExceeded);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
+  EXPECT_TRUE(is_ok(write_bytes(file, 10, 50)));
 }
 
-TEST_F(QuotaTest, KnownIssueMoveFromADeepDirectoryCausesNoRefusal) {
+TEST_F(QuotaTest, MoveFromADeepDirectoryCausesNoRefusal) {
   InodeId parent = find_inode("/show");
   for (int depth = 0; depth < 80; ++depth)
     parent = run_client(session_->create_directory({}, {parent, "level"})).value().inode;
@@ -113,11 +111,10 @@ TEST_F(QuotaTest, KnownIssueMoveFromADeepDirectoryCausesNoRefusal) {
   simulator_.run_for(2min);
   ASSERT_FALSE(is_create_refused(shot_));
   ASSERT_TRUE(is_ok(run_client(session_->rename_entry({}, deep, {find_inode("/show"), "shot"}))));
-  const bool is_refused = wait_for_level(QuotaLevel::kRefusesGrowth);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
+  EXPECT_FALSE(wait_for_level(QuotaLevel::kRefusesGrowth));
 }
 
-TEST_F(QuotaTest, KnownIssueRefusalsContinueAfterAMoveWithinTheTree) {
+TEST_F(QuotaTest, RefusalsContinueAfterAMoveWithinTheTree) {
   InodeId parent = find_inode("/show");
   const EntryName top{parent, "shot"};
   for (int depth = 0; depth < 80; ++depth)
@@ -125,8 +122,7 @@ TEST_F(QuotaTest, KnownIssueRefusalsContinueAfterAMoveWithinTheTree) {
   ASSERT_TRUE(is_ok(run_client(publish_file("/show/shot/cache", 2 * kByteLimit))));
   ASSERT_TRUE(wait_for_level(QuotaLevel::kRefusesGrowth));
   ASSERT_TRUE(is_ok(run_client(session_->rename_entry({}, top, {parent, "shot"}))));
-  const bool is_admitted = wait_for_level(QuotaLevel::kWithinLimits);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_admitted), "is_admitted");
+  EXPECT_FALSE(wait_for_level(QuotaLevel::kWithinLimits));
 }
 
 TEST_F(QuotaTest, EntryLimitRefusesOnlyCreates) {
