@@ -119,6 +119,10 @@ std::string format_fsck_text(const FsckReport& report) {
                                        report.findings.size() + report.omitted_finding_count);
   text += format_findings(report);
   if (!report.remedy.empty()) text += fmt::format("remedy: {}\n", report.remedy);
+  if (report.trash_finding_count > 0) {
+    text += fmt::format("{} findings concern only deleted files in the trash, and need no action\n",
+                        report.trash_finding_count);
+  }
   if (!report.repairs.empty()) text += fmt::format("made {} repairs\n", report.repairs.size());
   if (report.maximum_scrub_age.count() > 0) {
     text += fmt::format("did not read file data that was scrubbed or written in the last {} days\n",

@@ -57,6 +57,7 @@ struct FsckOptions {
   Duration settle_timeout = 20s;
   // The number of shards that are scanned at a time. By default it depends on the number of nodes.
   std::optional<size_t> parallel_shard_count;
+  // For each kind, except kUnreadableChunk and kMixedContent, which have no limit.
   size_t maximum_finding_count = 1000;
   // The chunks of a disk whose last complete scrub began within this time are only looked up in its
   // index, unless they are in a segment where damage was found.
@@ -88,6 +89,8 @@ struct FsckReport {
   std::vector<std::string> repairs;
   // Empty unless some of the findings can be repaired.
   std::string remedy;
+  // The unreadable chunks and mixed contents of files in the trash, which are not `findings`.
+  uint64_t trash_finding_count = 0;
 };
 
 // Checks the tree, that the replicas of each shard agree, and that every copy of every extent is

@@ -279,6 +279,7 @@ std::string format_fsck_json(const FsckReport& report) {
   ReportJson json = {{"is_clean", report.is_clean()},
                      {"findings", ReportJson::array()},
                      {"omitted_finding_count", report.omitted_finding_count},
+                     {"trash_finding_count", report.trash_finding_count},
                      {"inode_count", report.inode_count},
                      {"directory_count", report.directory_count},
                      {"entry_count", report.entry_count},

@@ -1,11 +1,14 @@
 #include "admin/recovery.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <map>
 
 #include "admin/display_text.h"
 #include "admin/map_change.h"
 #include "admin/row_scan.h"
+#include "controller/map_epoch.h"
 #include "controller/requests.h"
 #include "metadata/maintenance/rewrite_rows.h"
 #include "runtime/concurrency_limit.h"
@@ -16,6 +19,9 @@ namespace {
 
 constexpr Duration kRecoveryTimeout = 10s;
 constexpr Duration kChunkRecoveryPollInterval = 500ms;
+// Nodes that know no replica of the controller ask one random peer for its map every few seconds.
+constexpr Duration kControllerDiscoveryTimeout = 3min;
+constexpr Duration kControllerDiscoveryPollInterval = 1s;
 
 bool awaits_only_lost_nodes(const ShardHealth& shard, const std::vector<NodeId>& lost_nodes) {
   return !shard.awaited_nodes.empty() && std::ranges::all_of(shard.awaited_nodes, [&](NodeId node) {
@@ -70,10 +76,10 @@ Result<NodeId> choose_restart_node(const ClusterStatus& status, ShardId shard,
     return make_error({ErrorCode::kUnavailable, std::move(cause)});
   };
   const ShardInfo& info = *status.map->find_shard(shard);
-  if (shard == kControllerShard) return make_refusal("the controller cannot restart empty");
-  if (!info.accepts_directories && !info.initial_disks.empty())
+  const bool is_controller = shard == kControllerShard;
+  if (!is_controller && !info.accepts_directories && !info.initial_disks.empty())
     return make_refusal("it is new and empty, and the controller replaces it");
-  if (status.map->feature_version < kFeatureVersion4)
+  if (status.map->feature_version < (is_controller ? kFeatureVersion5 : kFeatureVersion4))
     return make_refusal("to restart it empty, finish the upgrade and repeat this command");
   if (const std::optional<NodeId> node = find_unnamed_absent_node(status, lost_nodes)) {
     return make_refusal(
@@ -84,6 +90,13 @@ Result<NodeId> choose_restart_node(const ClusterStatus& status, ShardId shard,
     if (node.state != NodeState::kRemoved && status.nodes[node.id.value]) nodes.push_back(node.id);
   }
   if (nodes.empty()) return make_refusal("no node answers");
+  if (is_controller) {
+    // It continues from the map of its node.
+    return std::ranges::max(nodes, {}, [&](NodeId node) {
+      return std::pair(status.nodes[node.value]->map_version,
+                       std::ranges::count(info.replicas, node));
+    });
+  }
   const auto replica = std::ranges::find_first_of(info.replicas, nodes);
   return replica != info.replicas.end() ? *replica : nodes[shard.value % nodes.size()];
 }
@@ -93,6 +106,42 @@ uint64_t find_highest_recovery_epoch(const ClusterStatus& status) {
   for (const raft::GroupStatus* replica : list_answering_replicas(status))
     epoch = std::max(epoch, raft::get_recovery_epoch(replica->term));
   return epoch;
+}
+
+// Requires that `survivor` has the newest map.
+uint64_t choose_controller_epoch(const ClusterStatus& status, NodeId survivor) {
+  uint64_t epoch =
+      status.nodes[survivor.value]->map_version.value / controller::kMapVersionsPerEpoch;
+  for (const raft::GroupStatus* replica : list_answering_replicas(status)) {
+    if (replica->shard == kControllerShard)
+      epoch = std::max(epoch, raft::get_recovery_epoch(replica->term));
+  }
+  return epoch + 1;
+}
+
+// Returns when every node that answers has a map of `recovery_epoch` that lists `survivor`.
+Task<Status> wait_for_controller_discovery(ClusterConnection& connection, NodeId survivor,
+                                           uint64_t recovery_epoch) {
+  const TimePoint deadline = get_loop().get_time() + kControllerDiscoveryTimeout;
+  std::optional<MapVersion> version;
+  while (get_loop().get_time() < deadline) {
+    co_await sleep_for(kControllerDiscoveryPollInterval);
+    static_cast<void>(
+        co_await connection.refresh_map(connection.get_map().nodes[survivor.value].address));
+    const ClusterStatus status = co_await collect_status(connection);
+    if (!version &&
+        status.map->version.value / controller::kMapVersionsPerEpoch >= recovery_epoch &&
+        std::ranges::count(status.map->controller.replicas, survivor) > 0) {
+      version = status.map->version;
+    }
+    const auto has_older_map = [&](const auto& node) {
+      return node && node->map_version < version;
+    };
+    if (version && std::ranges::none_of(status.nodes, has_older_map)) co_return Status();
+  }
+  co_return make_error(ErrorCode::kTimeout,
+                       "some nodes have not found the controller on node {}; repeat this command",
+                       survivor);
 }
 
 Task<Status> send_recovery_epoch(ClusterConnection& connection, NodeId node,
@@ -148,8 +197,11 @@ Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
   for (const ShardHealth& shard : status.shards) {
     if (has_lost_every_replica(status, shard, lost_nodes)) {
       if (shard.shard == kControllerShard) RETURN_IF_ERROR(check_survivors(status, lost_nodes));
-      if (const Result<NodeId> node = choose_restart_node(status, shard.shard, lost_nodes))
-        plans.push_back({shard.shard, *node, /*restarts_empty=*/true});
+      const Result<NodeId> node = choose_restart_node(status, shard.shard, lost_nodes);
+      if (!node) continue;
+      plans.push_back({shard.shard, *node, /*restarts_empty=*/true});
+      if (shard.shard == kControllerShard)
+        plans.back().controller_epoch = choose_controller_epoch(status, *node);
     } else if (awaits_only_lost_nodes(shard, lost_nodes)) {
       if (const std::optional<NodeId> survivor = choose_survivor(status, shard.shard))
         plans.push_back({shard.shard, *survivor});
@@ -191,17 +243,20 @@ Task<Status> recover_shard(ClusterConnection& connection, RecoveryPlan plan) {
   rpc::Channel& channel =
       connection.get_channel(plan.survivor, connection.get_map().get_lane(plan.shard));
   if (plan.restarts_empty) {
-    CO_RETURN_IF_ERROR(co_await confirm_map(connection));
-    CO_RETURN_IF_ERROR(co_await channel.call(
-        server::RestartEmptyShardRequest{plan.shard, connection.get_map().maximum_recovery_epoch},
-        kRecoveryTimeout));
+    if (!plan.controller_epoch) CO_RETURN_IF_ERROR(co_await confirm_map(connection));
+    const uint64_t epoch =
+        plan.controller_epoch.value_or(connection.get_map().maximum_recovery_epoch);
+    CO_RETURN_IF_ERROR(co_await channel.call(server::RestartEmptyShardRequest{plan.shard, epoch},
+                                             kRecoveryTimeout));
   } else {
     CO_RETURN_IF_ERROR(
         co_await channel.call(server::ForceRecoveryRequest{plan.shard}, kNodeCallTimeout));
   }
   CO_RETURN_IF_ERROR(co_await channel.call(AwaitLeadershipRequest{plan.shard, kRecoveryTimeout},
                                            kRecoveryTimeout + kNodeCallTimeout));
-  co_return Status();
+  if (!plan.controller_epoch) co_return Status();
+  co_return co_await wait_for_controller_discovery(connection, plan.survivor,
+                                                   *plan.controller_epoch);
 }
 
 Task<Status> spread_recovery_epochs(ClusterConnection& connection, std::vector<NodeId> lost_nodes) {

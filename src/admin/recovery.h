@@ -25,6 +25,8 @@ struct RecoveryPlan {
   bool restarts_empty = false;
   // Set in the first plan after the controller's.
   std::optional<controller::AnnounceRecoveryRequest> announcement;
+  // The recovery epoch in which the controller restarts empty.
+  std::optional<uint64_t> controller_epoch;
 };
 
 // Fails if a shard that waits only for `lost_nodes` has no surviving replica, and cannot restart
@@ -33,7 +35,7 @@ Status check_survivors(const ClusterStatus& status, const std::vector<NodeId>& l
 // Fails if a shard waits for one of `lost_nodes` and for another node. No plan includes it.
 Status check_awaited_nodes(const ClusterStatus& status, const std::vector<NodeId>& lost_nodes);
 // Returns a plan for each shard that has no leader and waits only for `lost_nodes`, except for
-// those that check_survivors reports. Fails if there is none, or if the controller has no survivor.
+// those that check_survivors reports. Fails if there is none, or if it reports the controller.
 Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
                                                 const std::vector<NodeId>& lost_nodes);
 // Fails if `plans` recover the controller while a node neither answers nor is one of `lost_nodes`.

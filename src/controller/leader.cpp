@@ -7,6 +7,7 @@
 #include "controller/capacity/capacity.h"
 #include "controller/health/disk_states.h"
 #include "controller/link_backfill.h"
+#include "controller/map_epoch.h"
 #include "controller/placement/planner.h"
 #include "controller/placement/voter_count.h"
 #include "runtime/test_hooks.h"
@@ -20,8 +21,6 @@ constexpr std::string_view kMapKey = "map";
 constexpr std::string_view kBalancedRatesKey = "peak_rates";
 constexpr std::string_view kSlowNodesKey = "slow_node_holds";
 constexpr size_t kRecentMapCount = 8;
-// Each forced recovery of the controller shard starts a new epoch of this many map versions.
-constexpr uint64_t kMapVersionsPerEpoch = 1'000'000'000;
 // The sender of a held report probes the connection seven times per second. A larger cluster
 // therefore polls for the map, which also spreads the nodes' updates over a report interval.
 constexpr size_t kMaximumHeldReportCount = 128;

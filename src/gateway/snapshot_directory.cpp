@@ -3,12 +3,34 @@
 
 #include "gateway/namespace_reader.h"
 #include "protocol/acl.h"
+#include "protocol/snapshot_operations.h"
 #include "runtime/wait_for_all.h"
 
 namespace reelfs::gateway {
 namespace {
 
 constexpr size_t kConcurrentPathCheckCount = 64;
+
+// Returns why the shard of `directory` does not have it in the snapshot with `tag`: kIoError if a
+// forced recovery has discarded that snapshot, and otherwise kNotFound.
+Task<Status> explain_missing_directory(ShardRouter& router, MapLease& map_lease, InodeId directory,
+                                       SnapshotTag tag) {
+  if (router.get_map().recovery_nonce == 0) co_return make_error(ErrorCode::kNotFound);
+  const ShardId shard = get_home_shard(directory);
+  CO_ASSIGN_OR_RETURN(const SnapshotEpoch epoch,
+                      co_await router.call_leader(shard, GetSnapshotEpochRequest{shard, tag}));
+  if (epoch != SnapshotEpoch()) co_return make_error(ErrorCode::kNotFound);
+  // A shard also forgets a snapshot after its deletion.
+  CO_RETURN_IF_ERROR(co_await map_lease.confirm_map());
+  const auto& snapshots = router.get_map().snapshot_catalog.snapshots;
+  const auto snapshot = std::ranges::find(snapshots, tag, &SnapshotInfo::tag);
+  if (snapshot == snapshots.end() ||
+      shard.value >= std::max(snapshot->shard_count, router.get_map().session_shard_count)) {
+    co_return make_error(ErrorCode::kNotFound);
+  }
+  co_return make_error(ErrorCode::kIoError, "shard {} has lost snapshot {:?} in a forced recovery",
+                       shard, snapshot->name);
+}
 
 }  // namespace
 
@@ -47,9 +69,15 @@ Task<Result<metadata::EntryDetails>> NamespaceReader::look_up_snapshot(EntryName
   metadata::EntryDetails details{get_permissions(directory)};
   const SnapshotInfo* const snapshot = router_.get_map().snapshot_catalog.find_snapshot(entry.name);
   if (snapshot == nullptr) co_return details;
+  const SnapshotTag tag = snapshot->tag;
   Result<Attributes> attributes =
-      co_await read_attributes(assign_snapshot_tag(entry.directory, snapshot->tag));
-  if (has_error(attributes, ErrorCode::kStaleInode)) co_return details;
+      co_await read_attributes(assign_snapshot_tag(entry.directory, tag));
+  if (has_error(attributes, ErrorCode::kStaleInode)) {
+    const Status cause =
+        co_await explain_missing_directory(router_, map_lease_, entry.directory, tag);
+    if (!has_error(cause, ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(cause);
+    co_return details;
+  }
   CO_ASSIGN_OR_RETURN(details.attributes, std::move(attributes));
   co_return details;
 }
@@ -82,7 +110,8 @@ Task<Result<Attributes>> NamespaceReader::read_snapshot_directory(
   co_return attributes;
 }
 
-// Omits the snapshots that are older than the directory, and those whose lookup would fail.
+// Omits the snapshots that are older than the directory, and those that the caller may not enter.
+// Lists one that a forced recovery has discarded, so that its lookup reports the loss.
 Task<Result<ReadDirectoryResponse>> NamespaceReader::read_snapshot_directory(
     ConfinedRequest<ReadDirectoryRequest> request) {
   CO_ASSIGN_OR_RETURN(const Attributes directory,
@@ -107,17 +136,18 @@ Task<Result<ReadDirectoryResponse>> NamespaceReader::read_snapshot_directory(
     std::vector<DirectoryEntry> entries;
     std::vector<Task<Status>> checks;
     for (; next < candidates.size() && checks.size() < kConcurrentPathCheckCount; ++next) {
-      if (!attributes.at(next)) continue;
-      entries.push_back(std::move(candidates[next]));
+      const InodeId inode = entries.emplace_back(std::move(candidates[next])).inode;
       checks.push_back(
-          check_snapshot_path(request.credentials, entries.back().inode, request.export_root));
+          attributes.at(next)
+              ? check_snapshot_path(request.credentials, inode, request.export_root)
+              : explain_missing_directory(router_, map_lease_, inode, get_snapshot_tag(inode)));
     }
     const std::vector<Status> results = co_await wait_for_all(std::move(checks));
     for (size_t index = 0; index < entries.size(); ++index) {
       if (has_error(results[index], ErrorCode::kNotFound) ||
           has_error(results[index], ErrorCode::kAccessDenied))
         continue;
-      CO_RETURN_IF_ERROR(results[index]);
+      if (!has_error(results[index], ErrorCode::kIoError)) CO_RETURN_IF_ERROR(results[index]);
       page.entries.push_back(std::move(entries[index]));
     }
   }

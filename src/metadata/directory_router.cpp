@@ -1,6 +1,7 @@
 #include "metadata/directory_router.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "metadata/damage.h"
 #include "runtime/test_hooks.h"
@@ -49,10 +50,22 @@ HashedName DirectoryRouter::hash_entry(const EntryName& entry) const {
   return {entry.directory, compute_name_hash(router_.get_map(), entry.name), entry.name};
 }
 
-ShardId DirectoryRouter::find_owner(InodeId directory, NameHash hash) const {
+const DirectoryLayout* DirectoryRouter::find_layout(InodeId directory) const {
   const auto layout = layouts_.find(directory);
-  if (layout == layouts_.end()) return get_home_shard(directory);
-  return reelfs::find_owner(layout->second, hash);
+  if (layout == layouts_.end() || recovery_nonce_ != router_.get_map().recovery_nonce)
+    return nullptr;
+  return &layout->second;
+}
+
+bool DirectoryRouter::can_use_hint(InodeId directory, ShardId shard) const {
+  const ClusterMap& map = router_.get_map();
+  return shard.value < map.shards.size() && !map.awaits_link_repair &&
+         find_layout(directory) == nullptr;
+}
+
+ShardId DirectoryRouter::find_owner(InodeId directory, NameHash hash) const {
+  const DirectoryLayout* layout = find_layout(directory);
+  return layout == nullptr ? get_home_shard(directory) : reelfs::find_owner(*layout, hash);
 }
 
 Task<Status> DirectoryRouter::correct_layout(InodeId directory, NameHash hash, ShardId wrong_shard,
@@ -83,7 +96,11 @@ Task<Result<DirectoryLayout>> DirectoryRouter::fetch_layout(InodeId directory) {
   CO_ASSIGN_OR_RETURN(DirectoryLayout layout,
                       co_await router_.call_leader(get_home_shard(directory),
                                                    GetDirectoryLayoutRequest{directory}));
-  if (layouts_.size() >= kLayoutCacheCapacity) layouts_.clear();
+  const uint64_t recovery_nonce = router_.get_map().recovery_nonce;
+  if (std::exchange(recovery_nonce_, recovery_nonce) != recovery_nonce ||
+      layouts_.size() >= kLayoutCacheCapacity) {
+    layouts_.clear();
+  }
   if (layout.size() > 1) {
     layouts_[directory] = layout;
   } else {

@@ -15,7 +15,8 @@ namespace reelfs::metadata {
 Task<Error> explain_missing_partition(ShardRouter& router, InodeId directory, ShardId shard);
 
 // Sends requests to the shard that owns a name, from one lane. Cached layouts are only hints: a
-// shard that no longer owns the name answers kWrongShard.
+// shard that no longer owns the name answers kWrongShard. That does not hold for the partitions of
+// a split that a forced recovery has discarded, so no hint from before a recovery is used.
 class DirectoryRouter {
  public:
   explicit DirectoryRouter(ShardRouter& router);
@@ -38,9 +39,7 @@ class DirectoryRouter {
     if constexpr (requires { request.id; }) {
       // After a split the client knows the layout first, and the home shard has a backlog.
       const std::optional<ShardId>& hint = request.id.prior_owner;
-      if (hint && hint->value < router_.get_map().shards.size() && !layouts_.contains(directory)) {
-        shard = *hint;
-      }
+      if (hint && can_use_hint(directory, *hint)) shard = *hint;
     }
     for (Duration timeout = kDefaultShardTimeout;; timeout = deadline - get_loop().get_time()) {
       if (owner != nullptr) *owner = shard;
@@ -52,6 +51,9 @@ class DirectoryRouter {
   }
 
  private:
+  // Returns nullptr unless the layout was fetched after the last forced recovery began.
+  [[nodiscard]] const DirectoryLayout* find_layout(InodeId directory) const;
+  [[nodiscard]] bool can_use_hint(InodeId directory, ShardId shard) const;
   // Returns when the cached owner of `hash` is worth a new attempt.
   Task<Status> correct_layout(InodeId directory, NameHash hash, ShardId wrong_shard,
                               TimePoint deadline);
@@ -62,6 +64,8 @@ class DirectoryRouter {
   ShardRouter& router_;
   // Only split directories.
   absl::flat_hash_map<InodeId, DirectoryLayout> layouts_;
+  // The ClusterMap::recovery_nonce to which layouts_ belongs.
+  uint64_t recovery_nonce_ = 0;
   ReadCoalescer<InodeId, Result<DirectoryLayout>> layout_fetches_;
 };
 

@@ -89,6 +89,9 @@ struct InodeRow {  // NOLINT(clang-analyzer-optin.performance.Padding)
   // last truncation to 0.
   LostRange lost_range;
   uint64_t emptied_change_counter = 0;
+  // The name before the last rename to one for which trash::is_silly_rename_name is true, while the
+  // trash was on. From feature version 5.
+  std::string name_before_silly_rename;
   // The change_counter after the size last fell. From feature version 5.
   uint64_t shrunk_change_counter = 0;
 

@@ -2,11 +2,20 @@
 
 #include <algorithm>
 
+#include "controller/map_epoch.h"
+
 namespace reelfs::server {
 namespace {
 
 constexpr Duration kMaximumRequestWaitTime = 10s;
 constexpr Duration kRestartRetryDelay = 100ms;
+
+bool may_restart_empty(const ClusterMap& map, const RestartEmptyShardRequest& request) {
+  if (request.shard != kControllerShard)
+    return map.awaits_link_repair && request.recovery_epoch == map.maximum_recovery_epoch;
+  return map.feature_version >= kFeatureVersion5 &&
+         request.recovery_epoch > map.version.value / controller::kMapVersionsPerEpoch;
+}
 
 }  // namespace
 
@@ -163,8 +172,7 @@ Task<Result<rpc::Empty>> ReplicaService::handle_request(RestartEmptyShardRequest
   while (true) {
     const ClusterMap& map = router_.get_map();
     const ShardInfo* shard = map.find_shard(request.shard);
-    if (shard == nullptr || request.shard == kControllerShard || !map.awaits_link_repair ||
-        request.recovery_epoch != map.maximum_recovery_epoch) {
+    if (shard == nullptr || !may_restart_empty(map, request)) {
       co_return make_error(ErrorCode::kInvalidArgument,
                            "map version {} of node {} has no recovery_epoch {} for shard {}",
                            map.version, router_.get_own_node(), request.recovery_epoch,

@@ -111,7 +111,8 @@ struct RestartEmptyShardRequest {
   using Response = rpc::Empty;
 
   ShardId shard;
-  // Must equal the receiver's ClusterMap::maximum_recovery_epoch.
+  // Must equal the receiver's ClusterMap::maximum_recovery_epoch. For the controller, from feature
+  // version 5, it must exceed the epoch of the receiver's map instead.
   uint64_t recovery_epoch = 0;
 };
 

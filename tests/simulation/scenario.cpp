@@ -385,7 +385,7 @@ class Scenario {
 
   Status check_consistency() {
     const admin::FsckReport report = cluster_.run_fsck();
-    if (report.is_clean()) return {};
+    if (report.is_clean() && report.trash_finding_count == 0) return {};
     return make_error(ErrorCode::kCorruptData, "fsck: {}", admin::format_fsck_text(report));
   }
 

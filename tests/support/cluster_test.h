@@ -82,6 +82,7 @@ class ClusterTest : public SimulatedTest {
     EXPECT_TRUE(is_ok(run_client(read_published_files())));
     const admin::FsckReport report = cluster_->run_fsck();
     EXPECT_TRUE(report.is_clean()) << admin::format_fsck_text(report);
+    EXPECT_EQ(report.trash_finding_count, 0);
   }
 
   Task<Status> read_published_files() {

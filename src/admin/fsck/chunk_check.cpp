@@ -21,6 +21,8 @@ constexpr size_t kMaximumSuspectChunkCount = 100'000;
 constexpr SnapshotEpoch kLiveEpoch{UINT64_MAX};
 
 // A chunk and the block row that refers to it.
+enum class Reference : uint8_t { kNone, kLinkedFile, kTrashedFile };
+
 struct ChunkUse {
   std::string block_key;
   chunk::ChunkReference chunk;
@@ -30,6 +32,7 @@ struct ChunkUse {
   std::vector<chunk::ChunkSlice> slices;
   // Set for a suspect.
   Finding finding;
+  bool is_only_in_trash = false;
 };
 
 // Returns kDegradedChunk if the chunk can be rebuilt, or may be when absent disks return.
@@ -113,9 +116,14 @@ class ChunkCheck {
       CO_RETURN_IF_ERROR(co_await drop_unreferenced_suspects());
       if (get_loop().get_time() >= deadline) break;
     }
-    for (ChunkUse& suspect : suspects_)
-      context_.add_finding(suspect.finding.kind, std::move(suspect.finding.description),
-                           suspect.finding.file);
+    for (ChunkUse& suspect : suspects_) {
+      if (suspect.finding.kind == DamageKind::kUnreadableChunk && suspect.is_only_in_trash) {
+        ++context_.get_report().trash_finding_count;
+      } else {
+        context_.add_finding(suspect.finding.kind, std::move(suspect.finding.description),
+                             suspect.finding.file);
+      }
+    }
     if (!is_truncated_) co_return Status();
     co_return make_error(ErrorCode::kOutOfRange,
                          "shard {} has over {} chunks with a copy that is not intact", shard_,
@@ -144,6 +152,10 @@ class ChunkCheck {
                                               shard_, metadata::make_inode_key(inode), 1));
       // A repair also erases the kMixedFile rows of removed files.
       if (!repairs_damage_ && (!row || row->is_orphan())) continue;
+      if (!repairs_damage_ && row->link_count == 0) {
+        ++context_.get_report().trash_finding_count;
+        continue;
+      }
       context_.add_finding(
           DamageKind::kMixedContent,
           fmt::format("inode {} may have only part of the changes that a forced recovery discarded",
@@ -248,24 +260,28 @@ class ChunkCheck {
 
   // If only snapshots have the chunk, adds the name of the newest to the finding.
   Task<Result<bool>> is_still_referenced(ChunkUse& use) {
+    use.is_only_in_trash = false;
+    Reference live_reference = Reference::kNone;
     if (use.epoch == kLiveEpoch) {
-      CO_ASSIGN_OR_RETURN(const bool is_live, co_await is_referenced_in(SnapshotTag(), use));
-      if (is_live) co_return true;
+      CO_ASSIGN_OR_RETURN(live_reference, co_await find_reference_in(SnapshotTag(), use));
+      if (live_reference == Reference::kLinkedFile) co_return true;
     }
     const std::shared_ptr<const ClusterMap> map = context_.get_connection().share_map();
     for (const SnapshotInfo& snapshot : std::views::reverse(map->snapshot_catalog.snapshots)) {
       if (snapshot.epoch > use.epoch) continue;
-      CO_ASSIGN_OR_RETURN(const bool is_retained, co_await is_referenced_in(snapshot.tag, use));
-      if (!is_retained) continue;
+      CO_ASSIGN_OR_RETURN(const Reference reference, co_await find_reference_in(snapshot.tag, use));
+      // A snapshot does not keep the files that were in the trash.
+      if (reference != Reference::kLinkedFile) continue;
       use.finding.description +=
           fmt::format("; the newest snapshot that has it is {:?}", snapshot.name);
       co_return true;
     }
-    co_return false;
+    use.is_only_in_trash = live_reference == Reference::kTrashedFile;
+    co_return use.is_only_in_trash;
   }
 
   // The chunks of an unlinked inode, or of blocks that are being erased, may be collected already.
-  Task<Result<bool>> is_referenced_in(SnapshotTag tag, const ChunkUse& use) {
+  Task<Result<Reference>> find_reference_in(SnapshotTag tag, const ChunkUse& use) {
     const InodeId inode =
         assign_snapshot_tag(InodeId(metadata::Key::parse_integer(use.block_key, 0)), tag);
     const uint64_t block_index = metadata::Key::parse_integer(use.block_key, 1);
@@ -273,14 +289,15 @@ class ChunkCheck {
     CO_ASSIGN_OR_RETURN(const auto erasure,
                         co_await context_.read_row<metadata::file::BlockRange>(
                             shard_, metadata::file::make_erasure_key(inode), 1));
-    if (erasure && erasure->contains_block(block_index)) co_return false;
+    if (erasure && erasure->contains_block(block_index)) co_return Reference::kNone;
     CO_ASSIGN_OR_RETURN(const auto row, co_await context_.read_row<metadata::InodeRow>(
                                             shard_, metadata::make_inode_key(inode), 1));
-    // A snapshot does not keep the files that were in the trash.
-    if (!row || (tag == SnapshotTag() ? row->is_orphan() : row->link_count == 0)) co_return false;
+    if (!row || row->is_orphan()) co_return Reference::kNone;
     CO_ASSIGN_OR_RETURN(const auto extents,
                         co_await context_.read_row<ExtentList>(shard_, block_key, 2));
-    co_return extents&& std::ranges::count(*extents, use.chunk, &metadata::file::Extent::chunk) > 0;
+    if (!extents || std::ranges::count(*extents, use.chunk, &metadata::file::Extent::chunk) == 0)
+      co_return Reference::kNone;
+    co_return row->link_count > 0 ? Reference::kLinkedFile : Reference::kTrashedFile;
   }
 
   Context& context_;

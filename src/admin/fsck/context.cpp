@@ -40,12 +40,12 @@ Task<> visit_next_shards(ShardId& next_shard, std::span<const ShardInfo> shards,
 
 void Context::add_finding(DamageKind kind, std::string description, InodeId file) {
   found_kinds_.insert(kind);
-  const auto is_duplicate = [&](const Finding& finding) {
-    return finding.kind == kind && finding.description == description;
-  };
-  if (report_.findings.size() >= std::max<size_t>(options_.maximum_finding_count, 1)) {
+  // An administrator must know every file that has lost data.
+  const bool is_limited = kind != DamageKind::kUnreadableChunk && kind != DamageKind::kMixedContent;
+  std::set<std::string>& descriptions = descriptions_by_kind_[kind];
+  if (is_limited && descriptions.size() >= std::max<size_t>(options_.maximum_finding_count, 1)) {
     ++report_.omitted_finding_count;
-  } else if (std::ranges::none_of(report_.findings, is_duplicate)) {
+  } else if (descriptions.insert(description).second) {
     report_.findings.push_back({kind, std::move(description), file});
   }
 }

@@ -151,6 +151,7 @@ class Context {
   bool may_have_surplus_names_ = false;
   FsckReport report_;
   std::set<DamageKind> found_kinds_;
+  std::map<DamageKind, std::set<std::string>> descriptions_by_kind_;
   RepairPlan repair_plan_;
   std::string phase_;
   uint64_t phase_row_count_ = 0;

@@ -25,7 +25,10 @@ Status recover_shards(AdminClient& client, const std::vector<admin::RecoveryPlan
     if (!is_dry_run)
       RETURN_IF_ERROR(client.run_task(admin::recover_shard(client.get_connection(), plan)));
     const std::string name = admin::format_shard_name(plan.shard);
-    if (plan.restarts_empty) {
+    if (plan.controller_epoch) {
+      fmt::print("shard {} has no replica, and {} from the cluster map of node {}\n", name,
+                 is_dry_run ? "would continue" : "continues", plan.survivor);
+    } else if (plan.restarts_empty) {
       fmt::print(
           "shard {} has no replica, and {} on node {} without any of its files and directories\n",
           name, is_dry_run ? "would restart" : "restarts", plan.survivor);

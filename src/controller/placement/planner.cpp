@@ -90,6 +90,23 @@ bool awaits_founding_voter(const ClusterMap& map, const Observation& observation
   });
 }
 
+// A forced recovery can continue the controller on any node, which the others find through the map.
+void add_recovered_controller(ClusterMap& map, const Observation& observation) {
+  const ReplicaStatus* leader = observation.find_leader(kControllerShard);
+  if (leader == nullptr || raft::get_recovery_epoch(leader->group.term) == 0 ||
+      leader->group.configuration.voters.size() > 1) {
+    return;
+  }
+  ShardInfo& shard = map.controller;
+  const NodeId node = leader->group.self.node;
+  if (std::ranges::count(shard.replicas, node) + std::ranges::count(shard.leaving_replicas, node) >
+      0)
+    return;
+  record_coverage("controller.recovered_controller_added");
+  shard.replicas.front() = node;
+  shard.initial_disks.clear();
+}
+
 void update_shard_states(ClusterMap& map, const Observation& observation,
                          const ControllerOptions& options) {
   for (ShardInfo* shard : list_all_shards(map)) {
@@ -292,6 +309,7 @@ void plan_map_changes(ClusterMap& map, const Observation& observation,
   update_node_states(map, observation, options);
   register_former_data_directories(map, observation);
   update_disk_states(map, observation, options.dead_node_timeout);
+  add_recovered_controller(map, observation);
   update_shard_states(map, observation, options);
   plan_shards(map, observation, options, round);
   if (observation.is_group_planning_due) plan_chunk_groups(map, observation, options, round);

@@ -72,9 +72,10 @@ Result<PartitionState> IncrementalSplit::load_last_slice(storage::View& view,
   const auto [start, entry_count] = *entry_counts_.rbegin();
   ASSIGN_OR_RETURN(PartitionState state,
                    load_partition_state(view, directory_, bucket_limit, start));
-  if (state.row.is_idle || state.row.end != end_ || leader_.get_space().is_restricted()) {
+  if (state.row.is_idle || state.row.end != end_ || leader_.get_space().is_restricted() ||
+      leader_.get_router().get_map().awaits_link_repair) {
     return make_error(ErrorCode::kUnavailable,
-                      "the partition has become idle or was repaired, or space is short");
+                      "the partition has become idle, was or will be repaired, or space is short");
   }
   if (state.buckets.size() < bucket_limit &&
       std::cmp_not_equal(state.count_scanned_entries(), entry_count)) {

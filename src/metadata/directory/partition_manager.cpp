@@ -46,7 +46,8 @@ void PartitionManager::record_change(const EntryChange& change) {
       split->second->record_change(entry.hash, entry_increment);
     return;
   }
-  if (options.partition_limit <= 1 ||
+  // Until the repair, other shards can have the partitions and entries of a discarded split.
+  if (options.partition_limit <= 1 || leader_.get_router().get_map().awaits_link_repair ||
       (entry_count > get_scan_limit(options) &&
        leader_.get_router().get_map().feature_version < kFeatureVersion5)) {
     return;

@@ -48,13 +48,20 @@ Task<Status> check_destination(Planner& planner, const RenameRequest& request,
   co_return make_error(replaces_directory ? ErrorCode::kIsDirectory : ErrorCode::kNotDirectory);
 }
 
-// Plans that `target`, now in `old_directory`, gets the name of `destination`.
+// Plans that `target`, now at `source`, gets the name of `destination`.
 Task<Status> plan_move(Planner& planner, const Credentials& credentials, const EntryTarget& target,
-                       InodeId old_directory, const ObservedEntry& destination) {
+                       const ObservedEntry& source, const ObservedEntry& destination) {
   const LinkId link = assign_replacement_flag(target.link, destination.state.target.has_value());
   planner.set_entry(destination, EntryTarget{target.inode, target.type, link});
-  if (!is_directory_target(target) || old_directory == destination.name.directory) {
-    planner.add_to_link_count(target, 0, destination.name.directory);
+  if (!is_directory_target(target) || source.name.directory == destination.name.directory) {
+    std::optional<trash::Removal> removal;
+    if (trash::is_silly_rename_name(destination.name.name) &&
+        !trash::is_silly_rename_name(source.name.name) &&
+        planner.get_leader().get_router().get_map().trash_retention > Duration()) {
+      removal = {.name = source.name.name};
+    }
+    planner.add_to_link_count(target, 0, destination.name.directory, /*remover=*/{},
+                              std::move(removal));
     co_return {};
   }
   planner.get_plan().add_effect(get_home_shard(target.inode),
@@ -106,11 +113,9 @@ Task<Result<rpc::Empty>> plan_rename(Planner& planner, const RenameRequest& requ
         is_exchange ? SpaceUse::kRewrite : SpaceUse::kRelease, replaced->inode));
   }
 
-  CO_RETURN_IF_ERROR(
-      co_await plan_move(planner, credentials, *moved, source.name.directory, destination));
+  CO_RETURN_IF_ERROR(co_await plan_move(planner, credentials, *moved, source, destination));
   if (replaced && is_exchange) {
-    CO_RETURN_IF_ERROR(
-        co_await plan_move(planner, credentials, *replaced, destination.name.directory, source));
+    CO_RETURN_IF_ERROR(co_await plan_move(planner, credentials, *replaced, destination, source));
     co_return rpc::Empty();
   }
   planner.set_entry(source, std::nullopt);

@@ -31,6 +31,8 @@ class LinkRepairPlanner {
     for (const StoredEntry& stored : request_.entries) {
       CO_RETURN_IF_ERROR(co_await classify_entry(stored));
     }
+    // The file stays an orphan or in the trash.
+    if (row && was_removed_after_recovery(*row)) co_return std::move(changes_);
     if (row && row->type != FileType::kDirectory) {
       CO_RETURN_IF_ERROR(co_await plan_file_entries(*row));
     } else if (row && row->link_count > 0) {
@@ -67,6 +69,15 @@ class LinkRepairPlanner {
     }
     entries_.push_back(std::move(entry));
     co_return {};
+  }
+
+  // True if a client has removed the last name that it could see. The other entries are copies in
+  // the partitions of a discarded split.
+  [[nodiscard]] bool was_removed_after_recovery(const InodeRow& row) const {
+    return planner_.get_leader().get_router().get_map().awaits_link_repair &&
+           row.type != FileType::kDirectory && row.link_count == 0 &&
+           row.anonymous_state != AnonymousState::kAwaitsLink && !entries_.empty() &&
+           std::ranges::all_of(entries_, &ClassifiedEntry::is_misplaced);
   }
 
   // Keeps every reachable entry, and reconnects as many others as the link count lacks.

@@ -59,6 +59,18 @@ Status verify_emptiness(storage::View& view, ShardId shard, InodeId directory) {
       fmt::format("directory {} has entries on shard {}, but entry_count 0", directory, shard));
 }
 
+// A split inserts its buckets as new rows, and counts only them. A repair, whose partition has no
+// previous owner, adopts the stored ones.
+Status verify_unused_range(storage::View& view, ShardId shard, const AdoptPartition& adoption) {
+  const PartitionRow& partition = adoption.partition;
+  if (partition.previous_owners.empty() ||
+      scan_buckets(view, adoption.directory, partition.start, partition.end, 1).empty()) {
+    return {};
+  }
+  return report_damage(
+      fmt::format("directory {} has misplaced entries on shard {}", adoption.directory, shard));
+}
+
 }  // namespace
 
 Result<EntryState> load_entry_state(storage::View& view, ShardId shard, const HashedName& entry) {
@@ -95,6 +107,9 @@ Status validate_checks(storage::View& view, const ParticipantPlan& steps) {
   for (const Check& check : steps.checks) {
     if (!std::visit(CheckEvaluator{view, steps.shard}, check)) {
       record_coverage("metadata.check_failed");
+      // Only another scan can find where the entry is now.
+      if (std::holds_alternative<CheckMisplacedEntry>(check))
+        return make_error(ErrorCode::kStaleInode, "an entry has moved since its check");
       return make_error(Error{.code = ErrorCode::kConflict, .detail = get_failure_detail(check)});
     }
     if (const auto* emptiness = std::get_if<CheckEmptiness>(&check);
@@ -109,6 +124,7 @@ Status validate_checks(storage::View& view, const ParticipantPlan& steps) {
     const auto partition = view.get_row<PartitionRow>(make_partition_key(adoption->directory));
     if (partition && partition->start != adoption->partition.end)
       return make_error(ErrorCode::kConflict);
+    RETURN_IF_ERROR(verify_unused_range(view, steps.shard, *adoption));
   }
   return {};
 }

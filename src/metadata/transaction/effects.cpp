@@ -82,6 +82,8 @@ class EffectWriter {
       take_from_trash(row);
       row.link_count += effect.increment;
       if (row.link_count == 0) record_last_removal(effect, row);
+      if (effect.increment == 0 && effect.removal)
+        row.name_before_silly_rename = effect.removal->name;
       if (row.type != FileType::kDirectory) update_link_directories(effect, row);
     });
   }

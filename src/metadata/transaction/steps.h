@@ -100,7 +100,8 @@ struct AddToLinkCount {
   std::optional<LinkId> link;
   // See OrphanRow.
   SessionId remover;
-  // Lets the inode enter the trash if this is its last link. From feature version 5.
+  // Lets the inode enter the trash if this is its last link. With an increment of 0, only its name
+  // is set, for InodeRow::name_before_silly_rename. From feature version 5.
   std::optional<trash::Removal> removal;
 };
 // Records the directory of an existing link, and changes no attribute. From feature version 4.

@@ -55,6 +55,9 @@ void add_to_trash(storage::View& view, InodeRow& row, TrashRow entry);
 // Erases the row `sequence`, if it exists. The caller clears InodeRow::trash_sequence.
 void erase_trash_row(storage::View& view, TrashSequence sequence);
 
+// True for the name that an NFS client gives a file which it removes or replaces while it is open.
+[[nodiscard]] bool is_silly_rename_name(std::string_view name);
+
 // True if `pressure` expires every row of `type`, so that a removal adds none.
 [[nodiscard]] bool expires_all_rows(const TrashPressure& pressure, FileType type);
 

@@ -152,6 +152,20 @@ TEST_F(FsckRepairTest, RestoresTheNamesOfADiscardedSplitExceptThoseOfMovedAndRem
   EXPECT_EQ(find_inode("/lost+found"), InodeId());
 }
 
+TEST_F(FsckRepairTest, NoSplitMovesEntriesOntoMisplacedOnes) {
+  const std::string name = list_names_of_split().at(0);
+  const ShardId shard = find_name_owner(name);
+  const metadata::HashedName entry = hash_name(shot_, name);
+  apply_effect(shard, metadata::RemovePartition{shot_});
+  const metadata::AdoptPartition adoption{
+      shot_, {.previous_owners = {get_home_shard(shot_)}}, {{entry.hash, {{.name = name}}}}};
+  const metadata::PrepareRequest request{
+      {.attempt = {{ShardId(999)}}, .steps = {.shard = shard, .effects = {adoption}}}};
+  const auto intent = simulator_.run_task(node_process_.get_main_loop(),
+                                          connection_->get_router().call_leader(shard, request));
+  EXPECT_TRUE(has_error(intent, ErrorCode::kCorruptData));
+}
+
 // The home shard and the receiver have lost the split of a third shard.
 TEST_F(FsckRepairTest, RestoresTheNamesOfARangeThatAPartitionRegains) {
   const std::string name = list_names_of_split().at(0);

@@ -213,6 +213,16 @@ TEST_F(FsckTest, NamesThePathOfAnUnreadableFileThatHasLeftItsFirstDirectory) {
   EXPECT_THAT(format_fsck_text(report_), testing::HasSubstr("; path \"/outer/moved\""));
 }
 
+TEST_F(FsckTest, LimitOfFindingsOmitsNoDamagedFile) {
+  apply_effect(file_, metadata::AddToLinkCount{file_, 1});
+  corrupt_all_copies();
+  const FsckReport report = simulator_.run_task(
+      run_fsck(cluster_->get_admin_connection(),
+               {.recheck_delay = 100ms, .settle_timeout = 3s, .maximum_finding_count = 1}));
+  EXPECT_THAT(format_fsck_text(report), testing::HasSubstr("; path \"/outer/inner/frame\""));
+  EXPECT_EQ(report.omitted_finding_count, 0);
+}
+
 TEST_F(FsckTest, IsNotCleanWhileACopyCannotBeChecked) {
   cluster_->get_host(NodeId(1)).kill_process();
   EXPECT_THAT(find_damage(), ElementsAre(DamageKind::kUnchecked));

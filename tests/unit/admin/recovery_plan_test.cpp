@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "admin/recovery.h"
+#include "admin/snapshots.h"
 #include "simulation/usage_check.h"
 #include "support/cluster_test.h"
 
@@ -189,6 +190,89 @@ TEST_F(SurplusNameUpgradeTest, KnownIssueRemovalOfASurplusNameKeepsTheFileDuring
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ok(read_status)), "read_status");
 }
 
+// The root's shard loses the split of its directory, whose other partitions remain.
+class DiscardedSplitTest : public RecoveryPlanTest {
+ protected:
+  static constexpr int kOldFileCount = 30;
+
+  void SetUp() override {
+    simulation::ClusterOptions options = make_options(4);
+    options.specification.shards_per_node = 4;
+    options.node.metadata.splits.entry_threshold = kOldFileCount + 5;
+    start_cluster(options);
+    const std::vector<NodeId> voters = collect_status().shards.front().voters;
+    for (int index = 0; index < kOldFileCount; ++index)
+      ASSERT_TRUE(is_ok(run_client(publish_file(fmt::format("/old-{}", index), 1))));
+    simulator_.run_for(1s);
+    cluster_->get_host(voters[0]).kill_process();
+    for (int index = 0; index < 20; ++index) {
+      ASSERT_TRUE(is_ok(run_client(
+          session_->create_entry({.entry = {kRootInode, fmt::format("new-{}", index)}}))));
+      simulator_.run_for(500ms);
+    }
+    ASSERT_GT(simulator_.get_hooks().get_coverage_count("metadata.directory_split"), 0);
+    for (const NodeId node : {voters[1], voters[2]}) cluster_->get_host(node).kill_process();
+    cluster_->start_node(voters[0]);
+    ASSERT_NO_FATAL_FAILURE(recover_without_nodes({voters[1], voters[2]}));
+    simulator_.run_for(5s);
+    replace_session();
+  }
+};
+
+TEST_F(DiscardedSplitTest, RepairKeepsTheChangesSinceTheRecovery) {
+  for (int index = 0; index < kOldFileCount; ++index) {
+    const std::string name = fmt::format("old-{}", index);
+    if (index % 2 == 0) {
+      ASSERT_TRUE(is_ok(run_client(publish_file("/" + name, 2))));
+    } else {
+      ASSERT_TRUE(is_ok(run_client(session_->remove_entry({}, {kRootInode, name}))));
+      published_files_.erase("/" + name);
+    }
+  }
+  repair_tree();
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+  const auto listing = run_client(session_->call(ReadDirectoryRequest{.directory = kRootInode}));
+  ASSERT_TRUE(is_ok(listing));
+  for (const DirectoryEntry& entry : listing->entries)
+    EXPECT_TRUE(entry.name.starts_with("new-") || published_files_.contains("/" + entry.name))
+        << entry.name;
+  for (int index = 1; index < kOldFileCount; index += 2) {
+    EXPECT_TRUE(
+        has_error(run_client(client::resolve_path(*session_, {}, fmt::format("/old-{}", index))),
+                  ErrorCode::kNotFound));
+  }
+}
+
+TEST_F(DiscardedSplitTest, DirectorySplitsAgainOnlyAfterTheRepair) {
+  const auto count_splits = [&] {
+    return simulator_.get_hooks().get_coverage_count("metadata.directory_split");
+  };
+  const auto initial_split_count = count_splits();
+  bool is_stopping = false;
+  const auto publish_files = [&]() -> Task<Status> {
+    for (int index = 0;; ++index) {
+      if (is_stopping) co_return Status();
+      CO_RETURN_IF_ERROR(co_await publish_file(fmt::format("/late-{}", index % 20), 1));
+      co_await sleep_for(200ms);
+    }
+  };
+  const auto load = start_on_loop(client_->process.get_main_loop(), publish_files());
+  simulator_.run_for(1s);
+  const auto check_progress = [&](const std::string& line) {
+    if (line.starts_with("searching for surplus names")) {
+      EXPECT_EQ(count_splits(), initial_split_count);
+    }
+  };
+  const FsckReport report = simulator_.run_task(
+      repair_recovered_tree(cluster_->get_admin_connection(), {.report_progress = check_progress}));
+  EXPECT_TRUE(report.is_clean()) << format_fsck_text(report);
+  simulator_.run_for(3s);
+  is_stopping = true;
+  ASSERT_TRUE(is_ok(simulator_.run_task(load.get_value())));
+  EXPECT_GT(count_splits(), initial_split_count);
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+}
+
 // Five of eight nodes are lost, so some shards keep their majority and others have no survivor.
 class PartialRecoveryTest : public RecoveryPlanTest {
  protected:
@@ -223,13 +307,23 @@ class PartialRecoveryTest : public RecoveryPlanTest {
   std::vector<NodeId> lost_nodes_{NodeId(3), NodeId(4), NodeId(5), NodeId(6), NodeId(7)};
 };
 
-// The last check is expected to fail: only a replica of the controller can continue it.
-TEST_F(PartialRecoveryTest, KnownIssueControllerWithoutASurvivorIsRecovered) {
-  lost_nodes_ = collect_status().map->find_shard(kControllerShard)->replicas;
-  for (const NodeId node : lost_nodes_) cluster_->get_host(node).cut_power();
+TEST_F(PartialRecoveryTest, ControllerWithoutASurvivorIsRecovered) {
+  ASSERT_TRUE(is_ok(simulator_.run_task(create_snapshot(cluster_->get_admin_connection(), "old"))));
+  const ClusterMap old_map = *collect_status().map;
+  lost_nodes_ = old_map.controller.replicas;
+  ASSERT_NO_FATAL_FAILURE(recover_without_nodes(lost_nodes_));
+  const ClusterMap new_map = *collect_status().map;
+  EXPECT_EQ(new_map.snapshot_catalog.snapshots, old_map.snapshot_catalog.snapshots);
+  ASSERT_TRUE(is_ok(simulator_.run_task(delete_snapshot(cluster_->get_admin_connection(), "old"))));
   simulator_.run_for(5s);
-  const auto plans = plan_recovery(collect_status(), lost_nodes_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ok(plans)), "the controller cannot restart empty");
+  repair_tree();
+  replace_session();
+  EXPECT_TRUE(is_ok(run_client(publish_file("/new/frame", 1))));
+  // The old replicas of the controller have longer logs, and are discarded.
+  for (const NodeId node : lost_nodes_) cluster_->start_node(node);
+  ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  EXPECT_TRUE(collect_status().map->snapshot_catalog.snapshots.empty());
+  expect_intact_files();
 }
 
 TEST_F(PartialRecoveryTest, NoShardRestartsEmptyWhileAnUnnamedNodeIsAbsent) {

@@ -167,6 +167,13 @@ class IncompleteSnapshotTest : public ClusterTest {
 };
 
 TEST_F(IncompleteSnapshotTest, SnapshotThatARecoveredShardLacksFailsDiffAndFsck) {
+  std::string path;
+  int directory_count = 0;
+  for (InodeId directory = kRootInode; get_home_shard(directory) != ShardId(1);) {
+    path = fmt::format("/shot-{}/", directory_count++);
+    directory = run_client(client::create_directories(*session_, {}, path)).value();
+  }
+  simulator_.run_for(1s);
   const std::vector<NodeId> voters = collect_status().shards[1].voters;
   cluster_->get_host(voters[0]).kill_process();
   create_snapshot("monday");
@@ -183,6 +190,18 @@ TEST_F(IncompleteSnapshotTest, SnapshotThatARecoveredShardLacksFailsDiffAndFsck)
   ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
   create_snapshot("tuesday");
 
+  session_ = &client_->process.adopt_object(
+      run_client(client::Session::create_session(client_->client)).value());
+  const auto resolve_snapshot = [&](const std::string& name) {
+    return run_client(client::resolve_path(*session_, {}, path + ".snapshot/" + name));
+  };
+  EXPECT_TRUE(has_error(resolve_snapshot("sunday"), ErrorCode::kNotFound));
+  EXPECT_TRUE(has_error(resolve_snapshot("monday"), ErrorCode::kIoError));
+  const auto listing = run_client(
+      session_->call(ReadDirectoryRequest{.directory = resolve_snapshot("").value().inode}));
+  ASSERT_TRUE(is_ok(listing));
+  EXPECT_THAT(listing->entries, ElementsAre(testing::Field(&DirectoryEntry::name, "monday"),
+                                            testing::Field(&DirectoryEntry::name, "tuesday")));
   EXPECT_TRUE(has_error(compute_diff("monday", "tuesday"), ErrorCode::kCorruptData));
   EXPECT_TRUE(has_error(compute_diff("sunday", "monday"), ErrorCode::kCorruptData));
   EXPECT_TRUE(is_ok(compute_diff("sunday", "tuesday")));

@@ -143,6 +143,17 @@ TEST_F(TrashTest, RestoresTheLastReplacedFileBesideItsReplacement) {
   expect_intact_files();
 }
 
+TEST_F(TrashTest, FileThatAnNfsClientRenamedBeforeItsRemovalKeepsItsName) {
+  const std::string temporary_name = ".nfs000000000012abcd00000001";
+  const InodeId directory = find_path("/outer/inner").value().inode;
+  const InodeId file = find_path("/outer/inner/frame").value().inode;
+  ASSERT_TRUE(is_ok(
+      run_client(session_->rename_entry({}, {directory, "frame"}, {directory, temporary_name}))));
+  remove_path("/outer/inner/" + temporary_name);
+  EXPECT_EQ(undelete_path("/outer/inner/frame").file_count, 1);
+  EXPECT_EQ(find_path("/outer/inner/frame").value().inode, file);
+}
+
 TEST_F(TrashTest, LastFileOfAPathPrecedesAnEarlierDirectory) {
   remove_path("/outer/inner/frame");
   remove_path("/outer/inner", RemoveKind::kDirectory);
@@ -238,6 +249,26 @@ TEST_F(TrashTest, TrashThatCannotEndTheShortageDoesNotDelayEnospc) {
   }
   EXPECT_TRUE(has_error(file, ErrorCode::kNoSpace)) << describe_error(file.error());
   EXPECT_LT(simulator_.get_time() - start_time, 10s);
+}
+
+TEST_F(TrashTest, FullClusterReportsEnospcOnceItsTrashIsReclaimed) {
+  constexpr uint64_t kLargeDiskBytes = 4 * kSmallDiskBytes;
+  set_disk_capacities(kLargeDiskBytes);
+  ASSERT_TRUE(is_ok(run_client(publish_file("/old", 8 * kMebibyte))));
+  remove_path("/old");
+  simulator_.run_for(40s);
+  // Another program takes more space than the trash can release.
+  for (const uint32_t node : {0, 1, 2}) {
+    SimulatedDisk& disk = cluster_->get_host(NodeId(node)).get_data_disk();
+    const uint64_t filler_bytes = kLargeDiskBytes - disk.get_used_bytes() - 20 * kMebibyte;
+    ASSERT_TRUE(
+        disk.open_file("filler", OpenMode::kCreateIfMissing).value()->set_size(filler_bytes));
+  }
+  simulator_.run_for(2s);
+  const Duration start_time = simulator_.get_time();
+  EXPECT_TRUE(has_error(run_client(publish_file("/new", kMebibyte)), ErrorCode::kNoSpace));
+  EXPECT_LT((simulator_.get_time() - start_time) / 1s, 25);
+  EXPECT_TRUE(list_trash_rows().empty());
 }
 
 TEST_F(TrashTest, TransientShortageExpiresNothing) {
@@ -342,6 +373,16 @@ TEST_F(TrashTest, DirectoryWithWiderAccessGetsNoFile) {
   EXPECT_FALSE(find_path("/outer/inner").has_value());
   EXPECT_EQ(find_path(fmt::format("/outer.undeleted-{}", outer_.value)).value().mode, 0700);
   EXPECT_TRUE(find_damage().empty());
+}
+
+TEST_F(TrashTest, FsckCountsADamagedFileSeparatelyWhileItIsInTheTrash) {
+  corrupt_all_copies();
+  remove_path("/outer/inner/frame");
+  const FsckReport report = cluster_->run_fsck();
+  EXPECT_TRUE(report.is_clean()) << format_fsck_text(report);
+  EXPECT_EQ(report.trash_finding_count, 1);
+  ASSERT_EQ(undelete_path("/outer/inner/frame").file_count, 1);
+  EXPECT_EQ(cluster_->run_fsck().findings.at(0).kind, DamageKind::kUnreadableChunk);
 }
 
 TEST_F(TrashTest, FsckReconnectsAFileWhoseTrashRowIsWrong) {
