@@ -12,6 +12,8 @@ namespace {
 
 // One repair can uncover the next: the entries of a partition become misplaced with its removal.
 constexpr int kMaximumRepairRoundCount = 8;
+// Further rounds, each of which repairs FsckOptions::maximum_suspect_count rows at most.
+constexpr int kMaximumPartialRoundCount = 512;
 
 Task<> run_check(fsck::Context& context, std::string_view name,
                  Task<Status> (*check)(fsck::Context&)) {
@@ -54,16 +56,29 @@ Task<FsckReport> run_fsck(ClusterConnection& connection, FsckOptions options) {
   // For the feature version. A failure recurs in the first check, which reports it.
   std::ignore = co_await connection.refresh_map();
   std::vector<std::string> repairs;
+  int round_limit = kMaximumRepairRoundCount;
   for (int round = 0;; ++round) {
     fsck::Context context(connection, options);
     co_await check_metadata(context);
-    if (options.repairs_damage && round < kMaximumRepairRoundCount &&
-        !context.get_repair_plan().is_empty() && fsck::check_can_repair(context)) {
+    if (options.repairs_damage && round < round_limit && !context.get_repair_plan().is_empty() &&
+        fsck::check_can_repair(context)) {
       const size_t previous_repair_count = repairs.size();
       std::ranges::move(co_await fsck::apply_repairs(context), std::back_inserter(repairs));
+      const fsck::RepairPlan& plan = context.get_repair_plan();
+      // Half, so that the creates of a busy cluster alone do not truncate a scan.
+      if (plan.omits_new_targets)
+        options.maximum_new_target_count = options.maximum_suspect_count / 2;
+      if ((plan.omits_suspects || plan.omits_new_targets) && round < kMaximumPartialRoundCount)
+        ++round_limit;
       if (repairs.size() > previous_repair_count) continue;
     }
     context.get_report().remedy = choose_remedy(context);
+    if (context.get_repair_plan().omits_suspects) {
+      context.add_finding(DamageKind::kUnchecked,
+                          fmt::format("the check of the tree did not finish: over {} rows are "
+                                      "inconsistent or changed during the check",
+                                      options.maximum_suspect_count));
+    }
     context.get_report().repairs = std::move(repairs);
     co_await run_check(context, "recovery", fsck::check_link_repair);
     if (options.checks_redundancy) co_await run_check(context, "file data", fsck::check_chunks);

@@ -59,6 +59,11 @@ struct FsckOptions {
   std::optional<size_t> parallel_shard_count;
   // For each kind, except kUnreadableChunk and kMixedContent, which have no limit.
   size_t maximum_finding_count = 1000;
+  // Bounds the memory for inconsistent entries and inodes. A repair continues with further scans.
+  size_t maximum_suspect_count = 2'000'000;
+  // The entries that a scan rechecks if their inodes are newer than all that it has read. Under
+  // load most of them are correct.
+  size_t maximum_new_target_count = 10'000;
   // The chunks of a disk whose last complete scrub began within this time are only looked up in its
   // index, unless they are in a segment where damage was found.
   std::chrono::days maximum_scrub_age{};

@@ -37,6 +37,10 @@ struct RepairPlan {
   RequestsByShard<RepairBlocksRequest> blocks;
   RequestsByShard<PurgeSessionRequest> sessions;
   std::optional<uint64_t> wrong_usage_generation;
+  // `links` is incomplete because of FsckOptions::maximum_suspect_count.
+  bool omits_suspects = false;
+  // It has a dangling entry, and may be incomplete because of maximum_new_target_count.
+  bool omits_new_targets = false;
 };
 
 // The work on one shard occupies its leader, all of its replicas, or the disks of all nodes.

@@ -154,10 +154,9 @@ Task<Status> check_tree(Context& context) {
     CO_RETURN_IF_ERROR(co_await plan_name_restoration(context, directories_with_wrong_ranges,
                                                       scan.inodes_with_missing_names));
   }
-  if (scan.is_truncated) {
-    co_return make_error(ErrorCode::kOutOfRange,
-                         "too many rows are inconsistent or changed during the check");
-  }
+  context.get_repair_plan().omits_suspects = scan.is_truncated;
+  context.get_repair_plan().omits_new_targets =
+      scan.has_omitted_new_targets && context.has_finding(DamageKind::kDanglingEntry);
   co_return Status();
 }
 

@@ -7,6 +7,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 
 #include "admin/fsck/inode_index.h"
 #include "metadata/directory_rows.h"
@@ -19,9 +20,6 @@ namespace {
 
 using metadata::Key;
 using metadata::Table;
-
-constexpr size_t kMaximumSuspectCount = 2'000'000;
-constexpr size_t kMaximumNewTargetCount = 10'000;
 
 InodeId parse_inode(std::string_view key) { return InodeId(Key::parse_integer(key, 0)); }
 RowAddress locate_inode(InodeId inode) { return {get_home_shard(inode), Table::kInode, inode}; }
@@ -76,10 +74,22 @@ class TreeScanner {
   }
 
  private:
+  // The repair of an inode's links requires that of all partitions and loops, so their suspects
+  // stay. So do those that this scan is to confirm.
+  [[nodiscard]] bool may_omit_suspect(DamageKind kind,
+                                      std::span<const RowAddress> witnesses) const {
+    if (witnesses.empty()) return kind != DamageKind::kMalformedRow;
+    return kind != DamageKind::kDirectoryLoop && kind != DamageKind::kWrongPartitionRanges &&
+           kind != DamageKind::kWrongPartitionCounters &&
+           kind != DamageKind::kWrongPartitionPermissions &&
+           !collected_entries_.contains(witnesses.front().inode);
+  }
+
   template <typename... Arguments>
   void add_suspect(DamageKind kind, std::vector<RowAddress> witnesses,
                    fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    if (result_.suspects.size() == kMaximumSuspectCount) {
+    if (result_.suspects.size() >= context_.get_options().maximum_suspect_count &&
+        may_omit_suspect(kind, witnesses)) {
       result_.is_truncated = true;
       return;
     }
@@ -419,10 +429,12 @@ class TreeScanner {
   // are too many to recheck, each shard keeps only the lowest one, which is the oldest.
   void handle_unknown_target(InodeId directory, const metadata::BucketEntry& entry) {
     const InodeId target = entry.target.inode;
-    if (!index_.is_above_known_inodes(target) || ++new_target_count_ <= kMaximumNewTargetCount) {
+    if (!index_.is_above_known_inodes(target) || collected_entries_.contains(target) ||
+        ++new_target_count_ <= context_.get_options().maximum_new_target_count) {
       suspect_dangling_entry(directory, entry);
       return;
     }
+    result_.has_omitted_new_targets = true;
     const auto lowest =
         lowest_new_entries_.try_emplace(get_home_shard(target), directory, entry).first;
     if (target < lowest->second.second.target.inode) lowest->second = {directory, entry};
@@ -464,7 +476,6 @@ class TreeScanner {
       add_suspect(entry_count == 0 ? DamageKind::kOrphanInode : DamageKind::kWrongLinkCount,
                   {locate_inode(id)}, "inode {} has link count {} and {} entries", id, link_count,
                   entry_count);
-      if (result_.is_truncated) return;
       if (entry_count > link_count) result_.inodes_with_surplus_names.insert(id);
       if (entry_count < link_count) result_.inodes_with_missing_names.insert(id);
     });

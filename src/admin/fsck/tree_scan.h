@@ -26,12 +26,14 @@ struct Suspect {
 
 struct TreeScan {
   std::vector<Suspect> suspects;
-  // Those of the suspects that have more entries than links.
+  // The inodes, also of omitted suspects, that have more entries than links.
   std::set<InodeId> inodes_with_surplus_names;
   // Those that have fewer.
   std::set<InodeId> inodes_with_missing_names;
   // True if suspects were dropped to bound the memory.
   bool is_truncated = false;
+  // See FsckOptions::maximum_new_target_count.
+  bool has_omitted_new_targets = false;
   uint64_t inode_count = 0;
   uint64_t directory_count = 0;
   uint64_t entry_count = 0;

@@ -166,6 +166,37 @@ TEST_F(FsckRepairTest, NoSplitMovesEntriesOntoMisplacedOnes) {
   EXPECT_TRUE(has_error(intent, ErrorCode::kCorruptData));
 }
 
+TEST_F(FsckRepairTest, RepairsMoreRowsThanOneScanKeeps) {
+  const std::set<std::string> expected_names = list_names("/shot");
+  const std::string lost_name = list_names_of_split().at(0);
+  const ShardId shard = find_name_owner(lost_name);
+  erase_entry(lost_name);
+  apply_effect(shard, metadata::RemovePartition{shot_});
+  for (const std::string& name : moved_names_) {
+    if (find_name_owner(name) != shard) misplace_entry(name);
+  }
+  FsckOptions options{.recheck_delay = 100ms, .maximum_suspect_count = 1};
+  report_ = simulator_.run_task(run_fsck(cluster_->get_admin_connection(), options));
+  EXPECT_THAT(format_fsck_text(report_), HasSubstr("unchecked: the check of the tree"));
+  options.repairs_damage = true;
+  report_ = simulator_.run_task(run_fsck(cluster_->get_admin_connection(), options));
+  EXPECT_TRUE(report_.is_clean()) << format_fsck_text(report_);
+  EXPECT_EQ(list_names("/shot"), expected_names);
+  EXPECT_EQ(find_inode("/lost+found"), InodeId());
+  expect_intact_files();
+}
+
+TEST_F(FsckRepairTest, RemovesMoreEntriesOfNewInodesThanOneScanRechecks) {
+  for (uint64_t index = 0; index < 40; ++index) {
+    const auto inode = make_shard_scoped_id<InodeId>(kRootShard, 1'000'000'000 + index);
+    set_entry(outer_, fmt::format("dangling{}", index), metadata::EntryTarget{.inode = inode});
+  }
+  report_ = simulator_.run_task(
+      run_fsck(cluster_->get_admin_connection(),
+               {.recheck_delay = 100ms, .maximum_new_target_count = 1, .repairs_damage = true}));
+  EXPECT_TRUE(report_.is_clean()) << format_fsck_text(report_);
+}
+
 // The home shard and the receiver have lost the split of a third shard.
 TEST_F(FsckRepairTest, RestoresTheNamesOfARangeThatAPartitionRegains) {
   const std::string name = list_names_of_split().at(0);
