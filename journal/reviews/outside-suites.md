@@ -95,3 +95,8 @@ pynfs cd47018 with minor version 2, on three nodes: 183 of 198 pass, at 3005b7f4
 |---|---|---|
 | RECC2 | `NFS4ERR_NO_GRACE` for a reclaim after `RECLAIM_COMPLETE` | A client then opens every file anew, [without a fence](../bugs/nfs/nfs-reclaim-complete-ends-fence.md). |
 | EID5f, EID5fb | A new boot ends the session of an earlier one that has no opens | That boot may be a running clone, whose [requests would run twice](../bugs/nfs/nfs-clones-run-requests-twice.md). |
+
+RECC2 now passes: a client other than Linux gets `NFS4ERR_NO_GRACE` if [its machine's row](../bugs/nfs/nfs-lock-without-row-is-not-fenced.md) shows that there is no fence to lift. 184 of 198 pass.
+
+The eleven DELEG tests need delegations, which are optional. The other three are departures from RFC 8881 that a promise requires.
+COUR2 expects a conflicting lock 10 s after the lease. Linux is silent for two thirds of a lease, may then be cut off for 60 s, and waits up to 30 s to reconnect. Passing would take a lease of 240 s, and would double the time for which a dead machine blocks others.

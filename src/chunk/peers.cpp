@@ -126,13 +126,16 @@ rpc::Channel* PeerPath::choose_relay() const {
   return nullptr;
 }
 
+LaneIndex Peers::get_data_lane() const {
+  const uint16_t first_lane = get_map().metadata_lane_count;
+  return own_lane_.value >= first_lane
+             ? own_lane_
+             : LaneIndex(first_lane + own_lane_.value % get_map().data_lane_count);
+}
+
 rpc::Channel& Peers::get_data_channel(NodeId node) const {
-  const ClusterMap& map = get_map();
-  const uint16_t first_lane = map.metadata_lane_count;
-  const LaneIndex lane = own_lane_.value >= first_lane
-                             ? own_lane_
-                             : LaneIndex(first_lane + own_lane_.value % map.data_lane_count);
-  return endpoint_.get_channel(map.nodes.at(node.value).address, lane, rpc::TrafficClass::kBulk);
+  return endpoint_.get_channel(get_map().nodes.at(node.value).address, get_data_lane(),
+                               rpc::TrafficClass::kBulk);
 }
 
 LaneIndex Peers::get_repair_lane(StorageTarget target) const {

@@ -121,7 +121,10 @@ class Peers {
   [[nodiscard]] rpc::Channel& get_maintenance_channel(NodeId node) const;
   // One data lane handles the repair traffic of a disk. That of twelve disks would saturate a core.
   [[nodiscard]] rpc::Channel& get_repair_channel(StorageTarget target) const;
-  // Like the channels, for the calls without which a repair cannot finish.
+  // Like the channels, for the calls without which a read or a repair cannot finish.
+  [[nodiscard]] PeerPath get_data_path(NodeId node) const {
+    return {endpoint_, map_holder_, own_node_, node, get_data_lane()};
+  }
   [[nodiscard]] PeerPath get_maintenance_path(NodeId node) const {
     return {endpoint_, map_holder_, own_node_, node, get_maintenance_lane(get_map())};
   }
@@ -133,6 +136,7 @@ class Peers {
   [[nodiscard]] bool is_target_absent(StorageTarget target) const;
 
  private:
+  [[nodiscard]] LaneIndex get_data_lane() const;
   [[nodiscard]] LaneIndex get_repair_lane(StorageTarget target) const;
 
   rpc::Endpoint& endpoint_;

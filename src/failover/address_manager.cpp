@@ -25,6 +25,25 @@ constexpr Duration kSteadyAnnouncementInterval = 30s;
 constexpr Duration kRingChangeDelay = 3s;
 constexpr Duration kHostWarningInterval = 10s;
 constexpr Duration kClientProbeInterval = 1s;
+// 198.51.100.1 is reserved for documentation (RFC 5737), so only a default route leads to it.
+constexpr Ipv4Address kDistantHost{0xc6336401};
+
+// ARP cannot reach a host behind a router, so the router answers for it.
+std::vector<Ipv4Address> probe_next_hops(HostNetwork& network,
+                                         const std::vector<Ipv4Address>& hosts) {
+  std::map<Ipv4Address, std::vector<Ipv4Address>> hosts_by_next_hop;
+  for (const Ipv4Address host : hosts)
+    hosts_by_next_hop[network.find_router(host).value_or(host)].push_back(host);
+  std::vector<Ipv4Address> next_hops;
+  next_hops.reserve(hosts_by_next_hop.size());
+  for (const auto& entry : hosts_by_next_hop) next_hops.push_back(entry.first);
+  std::vector<Ipv4Address> answered_hosts;
+  for (const Ipv4Address next_hop : network.probe_hosts(ProbeProtocol::kArp, next_hops)) {
+    answered_hosts.push_back(next_hop);
+    std::ranges::copy(hosts_by_next_hop[next_hop], std::back_inserter(answered_hosts));
+  }
+  return answered_hosts;
+}
 
 }  // namespace
 
@@ -62,6 +81,7 @@ void AddressManager::set_map(const ClusterMap& map) {
     neighbor.channel = &endpoint_.get_channel(map.find_node(node)->address, LaneIndex(),
                                               rpc::TrafficClass::kConsensus);
     neighbor.tasks.spawn_task(watch_neighbor(neighbor));
+    neighbor.tasks.spawn_task(watch_through_relays(node, neighbor));
   }
 }
 
@@ -89,6 +109,12 @@ std::vector<Ipv4Address> AddressManager::list_held_addresses() const {
 
 Task<Result<std::optional<HolderReport>>> AddressManager::get_report(
     GetHolderReportRequest request) {
+  if (const std::optional<NodeId> node = std::exchange(request.relay_target, {})) {
+    const auto target = neighbors_.find(*node);
+    if (target == neighbors_.end() || !target->second.answers_directly)
+      co_return make_error(ErrorCode::kUnavailable, "node {} is not a reachable neighbor", *node);
+    co_return co_await target->second.channel->call(request, kReportTimeout);
+  }
   if (request.should_wait && request.known_version == report_.version) {
     co_await report_changes_.wait_for(kReportWaitTime);
   }
@@ -107,8 +133,33 @@ AddressReport& AddressManager::get_own_report(Ipv4Address address) {
 
 Task<> AddressManager::watch_neighbor(Neighbor& neighbor) {
   while (true) {
-    co_await poll_neighbor(neighbor, neighbor.is_reachable);
-    if (!neighbor.is_reachable) co_await sleep_for(kPollRetryDelay);
+    co_await poll_neighbor(neighbor, neighbor.answers_directly);
+    if (!neighbor.answers_directly) co_await sleep_for(kPollRetryDelay);
+  }
+}
+
+// Without this, both ends of a failed link would hold an address. No takeover waits for a relay.
+Task<> AddressManager::watch_through_relays(NodeId node, Neighbor& neighbor) {
+  NodeId relay_node = node;
+  while (true) {
+    if (!neighbor.answers_through_relay) co_await sleep_for(kPollRetryDelay);
+    auto relay = neighbor.answers_through_relay ? neighbors_.lower_bound(relay_node)
+                                                : neighbors_.upper_bound(relay_node);
+    if (relay == neighbors_.end()) relay = neighbors_.begin();
+    relay_node = relay->first;
+    Result<std::optional<HolderReport>> response = make_error(ErrorCode::kUnavailable);
+    if (!neighbor.answers_directly && relay->second.answers_directly &&
+        feature_version_ >= kFeatureVersion5) {
+      const uint64_t known_version = neighbor.report ? neighbor.report->version : 0;
+      response = co_await relay->second.channel->call(
+          GetHolderReportRequest{known_version, neighbor.answers_through_relay, node},
+          kReportTimeout);
+    }
+    // A direct response may be newer.
+    const bool is_accepted = response && !neighbor.answers_directly;
+    if (is_accepted && *response) accept_report(neighbor, std::move(**response));
+    if (std::exchange(neighbor.answers_through_relay, is_accepted) || is_accepted)
+      neighbor_changes_.notify_all();
   }
 }
 
@@ -117,7 +168,8 @@ Task<bool> AddressManager::poll_neighbor(Neighbor& neighbor, bool should_wait) {
   const uint64_t known_version = neighbor.report ? neighbor.report->version : 0;
   auto response = co_await neighbor.channel->call(
       GetHolderReportRequest{known_version, should_wait}, kReportTimeout);
-  neighbor.is_reachable = response.has_value();
+  neighbor.answers_directly = response.has_value();
+  if (response) neighbor.answers_through_relay = false;
   if (response && *response) accept_report(neighbor, std::move(**response));
   neighbor_changes_.notify_all();
   co_return response || !is_transient(response.error().code);
@@ -165,12 +217,17 @@ Task<> AddressManager::probe_clients(ProbeProtocol protocol, ReachabilityMonitor
   const auto list_reports = [this] {
     std::vector<const HolderReport*> reports;
     for (const auto& [node, neighbor] : neighbors_) {
-      if (neighbor.is_reachable && neighbor.report) reports.push_back(&*neighbor.report);
+      if (neighbor.is_reachable() && neighbor.report) reports.push_back(&*neighbor.report);
     }
     return reports;
   };
   while (true) {
     co_await sleep_for(kClientProbeInterval);
+    if (!monitor.has_known_hosts()) {
+      auto find_router = [host = options_.host_network] { return host->find_router(kDistantHost); };
+      if (const auto router = co_await run_blocking(pool_, std::move(find_router)))
+        monitor.set_initial_host(*router);
+    }
     // ARP requests are broadcasts, so they are sent only while pings get no answer.
     const bool needs_sample =
         protocol == ProbeProtocol::kIcmp || !report_.reachability.silent_hosts.empty();
@@ -185,7 +242,8 @@ Task<> AddressManager::probe_clients(ProbeProtocol protocol, ReachabilityMonitor
       hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());
     }
     auto probe_hosts = [host = options_.host_network, protocol, hosts = std::move(hosts)] {
-      return host->probe_hosts(protocol, hosts);
+      return protocol == ProbeProtocol::kArp ? probe_next_hops(*host, hosts)
+                                             : host->probe_hosts(protocol, hosts);
     };
     const std::vector<Ipv4Address> answered_hosts =
         co_await run_blocking(pool_, std::move(probe_hosts));
@@ -250,7 +308,7 @@ bool AddressManager::should_hold(Ipv4Address address) const {
       continue;
     }
     const Neighbor& other = neighbors_.at(node);
-    if (!other.is_reachable || !other.report) continue;
+    if (!other.is_reachable() || !other.report) continue;
     const bool is_better = report_.is_fallback ? is_earlier || other.report->is_eligible
                                                : is_earlier && !other.report->is_fallback;
     if (is_better &&
@@ -272,7 +330,7 @@ Task<> AddressManager::release_addresses() {
     // when it is ready. It may not know them after a ring change, or if it is cut off.
     if (std::ranges::count(ring_->list_candidates(address), node_) == 0 ||
         std::ranges::any_of(neighbors_,
-                            [](const auto& entry) { return !entry.second.is_reachable; })) {
+                            [](const auto& entry) { return !entry.second.is_reachable(); })) {
       co_await close_connections_(address);
     }
     co_await call_host([address](HostNetwork& host) { return host.remove_address(address); });

@@ -28,9 +28,9 @@ struct ClusterObserver {
 };
 
 // Decides which floating addresses one node holds: those for which it is the best eligible
-// candidate that it can reach. It watches only its neighbors in the ring, and uses no consensus.
-// Two holders or none cost time but never correctness, because every node serves every client
-// alike.
+// candidate that it can reach, also through a third node. It watches only its neighbors in the
+// ring, and uses no consensus. Two holders or none cost time but never correctness, because every
+// node serves every client alike.
 class AddressManager {
  public:
   // A node is eligible after it has had a quorum for this long.
@@ -54,8 +54,11 @@ class AddressManager {
 
  private:
   struct Neighbor {
+    [[nodiscard]] bool is_reachable() const { return answers_directly || answers_through_relay; }
+
     rpc::Channel* channel = nullptr;
-    bool is_reachable = false;
+    bool answers_directly = false;
+    bool answers_through_relay = false;
     // The latest one, also while the neighbor is unreachable.
     std::optional<HolderReport> report;
     TaskScope tasks;
@@ -77,6 +80,7 @@ class AddressManager {
   AddressReport& get_own_report(Ipv4Address address);
 
   Task<> watch_neighbor(Neighbor& neighbor);
+  Task<> watch_through_relays(NodeId node, Neighbor& neighbor);
   Task<bool> poll_neighbor(Neighbor& neighbor, bool should_wait);
   void accept_report(Neighbor& neighbor, HolderReport report);
   Task<bool> confirm_connectivity();

@@ -53,6 +53,8 @@ class HostNetwork {
   // call with `protocol`.
   virtual std::vector<Ipv4Address> probe_hosts(ProbeProtocol protocol,
                                                std::span<const Ipv4Address> hosts) = 0;
+  // Returns the next hop to `host`, if that is a router on the clients' interface. Sends nothing.
+  virtual std::optional<Ipv4Address> find_router(Ipv4Address host) = 0;
 };
 
 // `interface` is the Ethernet device on the clients' network. Needs CAP_NET_ADMIN and CAP_NET_RAW.

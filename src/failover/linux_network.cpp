@@ -46,6 +46,24 @@ struct EchoReplyPacket {
   icmphdr icmp;
 };
 
+struct Route {
+  uint32_t interface_index = 0;
+  std::optional<Ipv4Address> router;
+};
+
+// `result` points to a Route.
+int parse_route(const nlmsghdr* reply, void* result) {
+  const auto parse_attribute = [](const nlattr* attribute, void* data) {
+    Route& route = *static_cast<Route*>(data);
+    if (mnl_attr_get_type(attribute) == RTA_OIF)
+      route.interface_index = mnl_attr_get_u32(attribute);
+    if (mnl_attr_get_type(attribute) == RTA_GATEWAY)
+      route.router = Ipv4Address(ntohl(mnl_attr_get_u32(attribute)));
+    return MNL_CB_OK;
+  };
+  return mnl_attr_parse(reply, sizeof(rtmsg), parse_attribute, result);
+}
+
 // RFC 9293, section 3.1.
 uint16_t compute_tcp_checksum(const TicklePacket& packet) {
   constexpr int kWordBits = 16;
@@ -138,6 +156,21 @@ class LinuxNetwork final : public HostNetwork {
     return protocol == ProbeProtocol::kIcmp ? probe_with_icmp(hosts) : probe_with_arp(hosts);
   }
 
+  std::optional<Ipv4Address> find_router(Ipv4Address host) override {
+    nlmsghdr* const request = mnl_nlmsg_put_header(buffer_.data());
+    request->nlmsg_type = RTM_GETROUTE;
+    request->nlmsg_flags = NLM_F_REQUEST;
+    *static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg))) = {
+        .rtm_family = AF_INET, .rtm_dst_len = kHostPrefixLength};
+    mnl_attr_put_u32(request, RTA_DST, htonl(host.value));
+    Route route;
+    if (!execute_request(*request, parse_route, &route) ||
+        route.interface_index != if_nametoindex(interface_.c_str())) {
+      return std::nullopt;
+    }
+    return route.router;
+  }
+
  private:
   std::vector<Ipv4Address> probe_with_arp(std::span<const Ipv4Address> hosts) {
     std::vector<Ipv4Address> answered_hosts;
@@ -215,10 +248,11 @@ class LinuxNetwork final : public HostNetwork {
   }
 
   // Sets errno if it returns false.
-  bool execute_request(const nlmsghdr& request) {
+  bool execute_request(const nlmsghdr& request, mnl_cb_t parse_reply = nullptr,
+                       void* result = nullptr) {
     if (mnl_socket_sendto(netlink_.get(), &request, request.nlmsg_len) < 0) return false;
     const ssize_t size = mnl_socket_recvfrom(netlink_.get(), buffer_.data(), buffer_.size());
-    return size >= 0 && mnl_cb_run(buffer_.data(), size, 0, 0, nullptr, nullptr) >= 0;
+    return size >= 0 && mnl_cb_run(buffer_.data(), size, 0, 0, parse_reply, result) >= 0;
   }
 
   // An announcement if `sender` is `target`, and a probe if it is 0 (RFC 5227, sections 2.3 and

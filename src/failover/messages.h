@@ -69,6 +69,8 @@ struct GetHolderReportRequest {
   uint64_t known_version = 0;
   // Delays the response until the report changes, for a limited time.
   bool should_wait = false;
+  // Asks for the report of this neighbor of the receiver instead. From feature version 5.
+  std::optional<NodeId> relay_target;
 };
 
 }  // namespace reelfs::failover

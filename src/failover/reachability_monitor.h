@@ -19,6 +19,9 @@ class ReachabilityMonitor {
   // `field` is where the reports have the results of this monitor's protocol.
   explicit ReachabilityMonitor(ClientReachability HolderReport::* field) : field_(field) {}
 
+  [[nodiscard]] bool has_known_hosts() const { return !last_connected_hosts_.empty(); }
+  // `host` is the sample until a client connects.
+  void set_initial_host(Ipv4Address host) { last_connected_hosts_ = {host}; }
   // Returns the silent clients of the node's neighbors, and if `needs_sample`, some of its own.
   Hosts select_probed_hosts(const HolderReport& own_report, Reports neighbor_reports,
                             bool needs_sample);

@@ -70,6 +70,7 @@ enum class Table : uint8_t {
   kNfsReservation = 98,       // inode, state number: SessionId
   kNfsPendingMutation = 99,   // session, hash of the request id: RefuseRequest
   kNfsReclaimableOpen = 100,  // boot, inode: WallTime
+  kNfsEndedBoot = 101,        // boot: EndedBootRow
   // Tables 128 and 129 belong to snapshots.
   kSnapshotState = 128,  // none: SnapshotState
   kHistory = 129,        // the row's key, epoch: std::optional<Bytes>

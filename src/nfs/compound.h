@@ -90,6 +90,9 @@ class Compound {
   // Is the same in every execution of the compound. Several mutations of one phase have rising
   // values of `index`, and only the last one's reply is kept. Discards cached attributes.
   RequestId make_request_id(OperationPhase phase, uint32_t index = 0);
+  // Returns the request id with `number` of those that no operation of the compound has, for a last
+  // operation that needs more than its own. Returns nothing beyond their count.
+  [[nodiscard]] std::optional<RequestId> find_spare_request_id(uint32_t number) const;
   template <typename Request>
   Task<Result<typename Request::Response>> call_home(Request request) {
     return call_shard(services_.router, get_home_shard(get_client()), std::move(request));

@@ -265,6 +265,14 @@ RequestId Compound::make_request_id(OperationPhase phase, uint32_t index) {
   return compute_request_id(index_, phase, index);
 }
 
+std::optional<RequestId> Compound::find_spare_request_id(uint32_t number) const {
+  const uint32_t slot_number = number >> home::kLockStateIndexBits;
+  const uint32_t operation_index = call_.operation_count + (slot_number / kPhaseCount);
+  if (operation_index >= kMaximumOperationCount) return std::nullopt;
+  return compute_request_id(operation_index, static_cast<OperationPhase>(slot_number % kPhaseCount),
+                            number % (1U << home::kLockStateIndexBits));
+}
+
 RequestId Compound::compute_request_id(uint32_t operation_index, OperationPhase phase,
                                        uint32_t index) const {
   const home::SessionRecord& session = get_session().get_record();

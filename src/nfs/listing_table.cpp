@@ -23,7 +23,7 @@ void Listing::remove_repeated_links(DirectoryCookie start_cookie,
 
 size_t Listing::estimate_memory_size() const {
   constexpr size_t kFixedSize = 256;
-  constexpr size_t kSizePerLink = 56;
+  constexpr size_t kSizePerLink = 40;
   return kFixedSize + (kSizePerLink * lowest_cookies_.size());
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <list>
@@ -24,10 +25,11 @@ class Listing {
   [[nodiscard]] size_t estimate_memory_size() const;
 
  private:
-  // Bounds the time for which a rehash blocks the lane.
-  static constexpr size_t kLinkLimit = 200'000;
+  // Leaves other listings over a third of ListingTable::kDefaultMemoryLimit.
+  static constexpr size_t kLinkLimit = 1'000'000;
 
-  absl::flat_hash_map<std::pair<InodeId, LinkId>, DirectoryCookie> lowest_cookies_;
+  // The rehash of a hash table would block the lane.
+  absl::btree_map<std::pair<InodeId, LinkId>, DirectoryCookie> lowest_cookies_;
 };
 
 // The listings of one node, whose pages any lane may read. Thread-safe.

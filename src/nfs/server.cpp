@@ -15,6 +15,9 @@ constexpr size_t kCompoundBaseMemory = size_t{8} << 10;
 // Beyond this much NodeServices::transfer_memory, each connection has one large transfer at a time.
 constexpr size_t kNodeTransferMemoryLimit = size_t{64} << 20;
 constexpr size_t kLargeTransferSize = size_t{16} << 10;
+// Beyond this much, a READ returns at most kShortReadLength, and the client asks for the rest.
+constexpr size_t kShortReadMemoryThreshold = size_t{256} << 20;
+constexpr uint32_t kShortReadLength = 64 << 10;
 constexpr size_t kUnsentByteLimit = size_t{64} << 10;
 constexpr Duration kDrainPollInterval = 2ms;
 // Peers without an export stay connected to learn why they are refused, but cannot exhaust a lane.
@@ -29,6 +32,13 @@ size_t estimate_reply_size(const CompoundCall& call) {
     }
   }
   return std::min(size, kMaximumRecordSize);
+}
+
+void shorten_reads(CompoundCall& call) {
+  for (Operation& operation : call.operations) {
+    if (auto* const read = std::get_if<ReadOperation>(&operation))
+      read->length = std::min(read->length, kShortReadLength);
+  }
 }
 
 Task<Result<rpc::Empty>> forward_callback(NodeServices& node, SendCallbackRequest request) {
@@ -93,8 +103,12 @@ class Server::ClientConnection {
     update_receiving();
     while (reply_size >= kLargeTransferSize && must_limit_transfers())
       co_await transfer_waiters_.wait();
-    const size_t transfer_size = record.size() + reply_size >= kLargeTransferSize ? memory_size : 0;
+    size_t transfer_size = record.size() + reply_size >= kLargeTransferSize ? memory_size : 0;
     std::atomic<size_t>& node_memory = server_.services_->node.transfer_memory;
+    if (reply_size > kShortReadLength && node_memory >= kShortReadMemoryThreshold) {
+      shorten_reads(*call);
+      transfer_size -= reply_size - estimate_reply_size(*call);
+    }
     node_memory += transfer_size;
     absl::Cleanup release_node_memory = [&] { node_memory -= transfer_size; };
     transfer_memory_ += transfer_size;

@@ -14,10 +14,14 @@ Probing only other nodes would miss a failure between the node and the clients.
 **Clients that ignore pings** get ARP probes, which are evaluated separately in the same way. `NodeYieldsItsAddressesIfItsUnreachableClientsIgnorePings` failed with their result ignored.
 A Linux guest that ignored pings waited 6.9 s when its node lost it. That costs eight broadcasts per second and node while no ping is answered.
 
-**Remains:** routed clients that ignore pings (`KnownIssueNodeYieldsItsAddressesIfItsClientsAnswerNoProbe`), and the loss of only some clients that ignore pings.
+**For a routed client,** the ARP probe goes to the next hop, which answers for it. A node that knows no client probes the default router of the interface.
+`NodeYieldsItsAddressesIfItLosesTheRouterOfClientsThatIgnorePings` and `NodeYieldsItsAddressesIfItLosesItsRouterBeforeAnyClientHasConnected` fail without that.
+Probing the other nodes' floating addresses would need no router, but two nodes behind one failed switch would then confirm each other, and take the addresses of the healthy one.
+
+**Remains:** clients that answer neither probe (`KnownIssueNodeYieldsItsAddressesIfItsClientsAnswerNoProbe`), and the loss of only some clients that ignore pings.
 
 **Without connections,** as a retest found, nothing was probed. A node now keeps probing the last clients that it or its neighbors had. `NodeYieldsItsAddressesWhileNoClientIsConnected` failed before.
-A node that has seen no client since its start still has no host to probe.
+A node without a router that has seen no client since its start still has no host to probe.
 
 **The loss of some clients** went unnoticed while one of the eight answered. `PartialLossMonitor` now pings all connected clients in turn, 48 at a time, and the neighbors ping those that are silent three times.
 A node that misses a client which a neighbor has reached three times becomes a *fallback*: it yields to every other eligible candidate, but holds an address that none of them would.

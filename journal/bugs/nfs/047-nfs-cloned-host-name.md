@@ -17,5 +17,6 @@ Waiting for its expiry at 120 s would exceed the mount timeout of systemd. Admit
 EXCHANGE_ID has only the host name (fs/nfs/nfs4proc.c:6442) and the boot time (:6324), so a reboot with another address and a second machine beside a silent one send the same requests.
 **NFS-Ganesha 4.3** with Linux 6.1 takes both for a reboot: a second running guest with the same name got the first one's exclusive lock.
 
-**A change of the home shard's leader** prolongs the wait, as a retest found: a mount took 112 s, where the first fix took 57 s. A new leader does not know the last renewal,
-and a shorter wait could end the locks of a running machine. `NfsLockState.KnownIssueLeaderChangeDoesNotProlongTheWaitAfterAReboot` expects the failure.
+**A change of the home shard's leader** prolonged the wait, as a retest found: a mount took 112 s, where the first fix took 57 s. A new leader does not know the last renewal,
+and a shorter wait could end the locks of a running machine. A leader logged the idle time of an NFS client only after 35 s. It now does so from the moment at which another boot appears. A first attempt stopped at the client's next contact, and failed the test.
+That costs one commit per second during such a wait. The time of the election still adds to the 85 s. `NfsLockState.LeaderChangeDoesNotProlongTheWaitAfterAReboot` was an expected failure.

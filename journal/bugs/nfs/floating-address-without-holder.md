@@ -9,3 +9,5 @@
 **Tests.** `AddressManagerTest.NodeThatReachesTheShardsNeedsNoMajorityOfItsNeighbors` and `AddressesWhoseCandidatesHaveNeverRunKeepAHolder` failed with both rules disabled.
 
 **Remains.** An address has no holder if each of its running candidates is ineligible, or if all five fail while the controller is unavailable.
+`KnownIssueAddressKeepsAHolderIfItsRunningCandidatesAreIneligible` shows the first case. A sixth node watches only four of the five, so it cannot tell that none holds the address.
+The controller knows the held addresses, and could publish the others beside the silent nodes. That was not built.

@@ -31,3 +31,10 @@ The original loss also remained after a lock, a rename or a remote `chmod`.
 **Why no server passes both.** In both cases, a reply arrives after Linux has set a barrier, with a higher change attribute than the client's, and was correct when it was sent. It must be ignored here, and applied there.
 `nfs_inode_attrs_cmp` (fs/nfs/inode.c:1773) decides that by the type, which is one value for the mount, and by the attribute. With an ordered type, the server would have to withhold the attribute's rise in each reply that a later direct write
 may overtake. It cannot know those replies when it sends them, nor when the caller applies them. Withholding it in all replies beside a direct writer was the fourth attempt.
+
+Two more ideas were checked against that source, and not built:
+
+| Idea | Why it fails |
+|---|---|
+| Delay a direct `WRITE` while `sa_highest_slotid` shows an earlier `GETATTR` as outstanding | Linux frees the slot before it applies the attributes, which is the window of the busy guest above. |
+| Force a new `OPEN`, as [before a lock](nfs-lock-holder-zeroes-page.md) | That drains the slots too, not the threads, and the append sends no request before it uses the size. |

@@ -31,7 +31,7 @@ A truncation by path asks the home shard.
 
 **Remains.**
 
-- Without a row, a lock that Linux does not reclaim fences nothing: that of a holder that was killed before the recovery and left dirty pages, or one whose reclaim times out. Before, no row meant no write, at the price of every unlocked file.
+- Without a row, a lock that Linux does not reclaim fences nothing: that of a holder that was killed before the recovery and left dirty pages, or one whose reclaim times out. Before, no row meant no write, at the price of every unlocked file. [A row for each machine](nfs-lock-without-row-is-not-fenced.md) later fixed that.
 - A new open through a second mount can write before the first mount has reclaimed the file, and so can one after a timeout of that file's reclaim (`KnownIssueFormerHolderCannotWriteBeforeItsReclaim`).
   No request shows that the old descriptors exist, and none would show their end.
 - A holder that closes the file and opens it again has given up its lock by its own calls.

@@ -20,3 +20,7 @@ which is also why it loses the write. These narrower forms of that were judged, 
 | Within 1 s of another refusal | The same for the second of two republished files. |
 
 Each trades a rare error, which a repetition cures, for old content without an error.
+
+**Why no rule is exact.** Let the name have the files A, B and C in turn, and let the server have refused A. An `OPEN` of B is then either the repetition of that call, for which B is a right answer,
+or the first attempt of a call that began after C was published, for which it is old content. Both have the same owner, handle and time, because the owner is the user and not the call.
+So even the narrowest form, which accepts only a file of the same name that was replaced after a refusal, answers one of the two wrongly. Refusing both is the only reply that never returns old content.

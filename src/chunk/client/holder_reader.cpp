@@ -32,6 +32,8 @@ struct HolderReader::Read {
   MapVersion map_version;
   size_t outstanding_count = 0;
   size_t hedge_count = 0;
+  // The silent sources whose channel has failed only during the call, which thus had no relay.
+  std::vector<StoredChunk> unrelayed_sources;
   WaitList progress;
 };
 
@@ -106,6 +108,14 @@ Task<> HolderReader::read_parts(std::vector<StoredChunk> sources, uint32_t offse
     calls.spawn_task(call_source(source, read));
   }
   while (!read.is_complete() && read.outstanding_count > 0) co_await read.progress.wait();
+  if (read.is_complete() || options_.is_repair) co_return;
+  for (const StoredChunk& source : std::exchange(read.unrelayed_sources, {})) {
+    std::erase_if(answers.silent_sources, [&](const StoredChunk& silent) {
+      return silent.chunk == source.chunk && silent.target == source.target;
+    });
+    calls.spawn_task(call_source(source, read));
+  }
+  while (!read.is_complete() && read.outstanding_count > 0) co_await read.progress.wait();
 }
 
 Task<> HolderReader::call_source(StoredChunk source, Read& read) {
@@ -119,9 +129,14 @@ Task<> HolderReader::call_source(StoredChunk source, Read& read) {
                                : timeouts_[source.target].get_value(options_.call_timeout);
   const ReadChunkRequest request{source.chunk, read.offset, read.length, source.target.disk,
                                  options_.is_repair && source.target.disk != kMetadataDisk};
-  auto call = options_.is_repair ? peers_.get_repair_path(source.target).call(request, timeout)
-                                 : get_channel(source.target).call(request, timeout);
-  Result<Bytes> data = co_await call;
+  const PeerPath path = options_.is_repair ? peers_.get_repair_path(source.target)
+                                           : peers_.get_data_path(source.target.node);
+  const bool is_direct = get_channel(source.target).is_healthy();
+  Result<Bytes> data = co_await path.call(request, timeout);
+  if (is_direct && has_error(data, ErrorCode::kUnavailable) &&
+      !get_channel(source.target).is_healthy()) {
+    read.unrelayed_sources.push_back(source);
+  }
   if (data) timeouts_[source.target].record_success(get_loop().get_time() - start_time);
   if (has_error(data, ErrorCode::kTimeout)) timeouts_[source.target].record_expiry(timeout);
   --read.outstanding_count;

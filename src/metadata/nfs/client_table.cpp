@@ -138,7 +138,8 @@ Result<std::optional<SessionId>> ClientTable::find_previous_boot(storage::View& 
            registry_.find_idle_time(other_id).value_or(kPreviousBootTimeout) + kRenewalAllowance <
                kPreviousBootTimeout;
   };
-  if (find_by_owner(view, row.owner, may_use_opens)) {
+  if (const std::optional<SessionId> holder = find_by_owner(view, row.owner, may_use_opens)) {
+    registry_.preserve_idle_time(*holder);
     clients_.at(id).has_waited_for_previous_boot = true;
     return make_error(NfsStatus::kDelay);
   }
@@ -207,6 +208,8 @@ Result<ExchangeIdResponse> ClientTable::exchange_id(storage::View& view,
   }
   if (request.is_update) return make_error(NfsStatus::kNotFound);
   if (unconfirmed) ended_clients.push_back(*unconfirmed);
+  // CREATE_SESSION may have to wait for the silence of that client.
+  if (confirmed && opens_.has_opens(*confirmed)) registry_.preserve_idle_time(*confirmed);
   ASSIGN_OR_RETURN(
       const SessionId id,
       registry_.add_session(view, {.client_name = request.client_name, .is_nfs_client = true}));
@@ -372,9 +375,15 @@ Task<Result<rpc::Empty>> ClientTable::handle_request(CompleteReclaimRequest requ
 Task<Result<rpc::Empty>> ClientTable::handle_request(CheckReclaimRequest request) {
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<rpc::Empty> {
-        if (find_client(view, request.client) == nullptr)
-          return make_error(ErrorCode::kSessionExpired);
+        const Client* const client = find_client(view, request.client);
+        if (client == nullptr) return make_error(ErrorCode::kSessionExpired);
         const BootId boot = find_boot(request.client).value();
+        // RFC 8881, section 18.51.3. Linux would open each file anew, and reclaim no lock.
+        if (const ClientRow& row = client->row;
+            request.accepts_locked_inode && row.has_completed_reclaim && !row.is_linux &&
+            !row.accepts_change_type && !ended_boots_.may_contain_boot(boot)) {
+          return make_error(NfsStatus::kNoGrace);
+        }
         if ((request.share_access & kNfsShareWrite) == 0 ||
             ReclaimTable::contains_inode(view, boot, request.inode) ||
             (request.accepts_locked_inode &&

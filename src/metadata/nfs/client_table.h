@@ -39,8 +39,9 @@ struct ClientRow {
 // and 18.36). Each record is a session of the SessionRegistry, and ends with it.
 class ClientTable {
  public:
-  ClientTable(LeaderContext& leader, session::SessionRegistry& registry, const OpenTable& opens)
-      : leader_(leader), registry_(registry), opens_(opens) {}
+  ClientTable(LeaderContext& leader, session::SessionRegistry& registry, const OpenTable& opens,
+              const EndedBootTable& ended_boots)
+      : leader_(leader), registry_(registry), opens_(opens), ended_boots_(ended_boots) {}
 
   Task<Status> load_clients();
   // Erases the records whose sessions have ended and whose opens are purged.
@@ -102,6 +103,7 @@ class ClientTable {
   LeaderContext& leader_;
   session::SessionRegistry& registry_;
   const OpenTable& opens_;
+  const EndedBootTable& ended_boots_;
   // Equal to the rows as proposed.
   absl::btree_map<SessionId, Client> clients_;
   absl::btree_multimap<ClientOwner, SessionId> clients_by_owner_;

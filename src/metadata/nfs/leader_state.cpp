@@ -11,6 +11,7 @@ Task<Status> LeaderState::recover_state() {
   CO_RETURN_IF_ERROR(co_await clients_.load_clients());
   CO_RETURN_IF_ERROR(co_await opens_.load_indexes());
   CO_RETURN_IF_ERROR(co_await reclaims_.load_index());
+  CO_RETURN_IF_ERROR(co_await ended_boots_.load_rows());
   CO_RETURN_IF_ERROR(co_await pending_mutations_.load_mutations());
   leader_.spawn_restarting_task("purge of NFS clients", [this] { return run_purges(); });
   leader_.spawn_task(pending_mutations_.run_timeouts());
@@ -47,16 +48,19 @@ void LeaderState::update_reclaim_table(storage::View& view, SessionId client, In
                                        const FileStates& states) {
   const std::optional<BootId> boot = clients_.find_boot(client);
   if (!boot) return;
-  if (states.may_hold_locks() || states.is_fenced()) {
+  const FeatureVersion version = leader_.get_router().get_map().feature_version;
+  const bool was_locked = states.may_hold_locks() || states.is_fenced();
+  if (states.has_open(kNfsShareWrite) && version >= kFeatureVersion5)
+    ended_boots_.record_open(view, *boot, inode, was_locked);
+  if (was_locked) {
     // A client of this boot that ended earlier may have left a row.
     reclaims_.erase_inode(view, *boot, inode);
-    if (leader_.get_router().get_map().feature_version < kFeatureVersion5) return;
+    if (version < kFeatureVersion5) return;
     if (states.has_open(kNfsShareWrite)) reclaims_.fence_state(view, *boot, {.inode = inode});
     for (const OpenState& open : states.opens) {
       if ((open.mode.access & kNfsShareWrite) != 0) reclaims_.fence_state(view, *boot, open.id);
     }
-  } else if (states.has_open(kNfsShareWrite) &&
-             leader_.get_router().get_map().feature_version >= kFeatureVersion4) {
+  } else if (states.has_open(kNfsShareWrite) && version >= kFeatureVersion4) {
     reclaims_.add_inode(view, *boot, inode);
   }
 }

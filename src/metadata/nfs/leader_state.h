@@ -15,9 +15,9 @@ class LeaderState {
               session::SessionRegistry& registry)
       : leader_(leader),
         registry_(registry),
-        opens_(leader, registry, reclaims_,
+        opens_(leader, registry, reclaims_, ended_boots_,
                [this](SessionId id) { return clients_.find_boot(id); }),
-        clients_(leader, registry, opens_),
+        clients_(leader, registry, opens_, ended_boots_),
         pending_mutations_(leader, directory_router, clients_) {}
 
   // Follows the recovery of the sessions.
@@ -39,6 +39,7 @@ class LeaderState {
   LeaderContext& leader_;
   const session::SessionRegistry& registry_;
   ReclaimTable reclaims_{leader_};
+  EndedBootTable ended_boots_{leader_, reclaims_};
   OpenTable opens_;
   ClientTable clients_;
   PendingMutations pending_mutations_;

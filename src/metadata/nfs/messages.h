@@ -170,7 +170,8 @@ struct CompleteReclaimRequest {
 };
 
 // Fails with NFS4ERR_IO if share_access includes writing and the ReclaimTable lacks `inode`. It may
-// follow the CompleteReclaimRequest of another mount of the machine. From feature version 4.
+// follow the CompleteReclaimRequest of another mount of the machine, and then fails with
+// NFS4ERR_NO_GRACE only if that can lift no fence. From feature version 4.
 struct CheckReclaimRequest {
   static constexpr MethodId kMethod{600};
   using Response = rpc::Empty;

@@ -186,7 +186,8 @@ Task<Result<AddOpenResponse>> OpenTable::handle_request(AddOpenRequest request) 
           return make_error(NfsStatus::kNoSpace);
         }
         const auto boot = request.is_reclaim ? find_boot_(request.id.session) : std::nullopt;
-        const bool has_lost_lock = boot && ReclaimTable::has_lost_lock(view, *boot, request.inode);
+        const bool has_lost_lock =
+            boot && ended_boots_.may_have_lost_lock(view, *boot, request.inode);
         ASSIGN_OR_RETURN(AddOpenResponse response, states.add_open(request, has_lost_lock));
         response.needs_share_check = response.open.mode.deny != 0 || is_reserved(request.inode);
         return response;

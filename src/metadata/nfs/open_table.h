@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "metadata/nfs/ended_boot_table.h"
 #include "metadata/nfs/file_states.h"
 #include "metadata/nfs/reclaim_table.h"
 #include "metadata/session/session_registry.h"
@@ -28,10 +29,11 @@ class OpenTable {
   using BootFinder = std::function<std::optional<BootId>(SessionId)>;
 
   OpenTable(LeaderContext& leader, const session::SessionRegistry& registry, ReclaimTable& reclaims,
-            BootFinder find_boot)
+            const EndedBootTable& ended_boots, BootFinder find_boot)
       : leader_(leader),
         registry_(registry),
         reclaims_(reclaims),
+        ended_boots_(ended_boots),
         find_boot_(std::move(find_boot)) {}
 
   Task<Status> load_indexes();
@@ -90,6 +92,7 @@ class OpenTable {
   LeaderContext& leader_;
   const session::SessionRegistry& registry_;
   ReclaimTable& reclaims_;
+  const EndedBootTable& ended_boots_;
   BootFinder find_boot_;
   // The keys of the rows, as proposed. An open therefore never reads the disk for an absent row.
   absl::btree_set<Hold> holds_;

@@ -25,7 +25,7 @@ using BootId = StrongId<struct BootIdTag, uint64_t>;
 // The inodes that ended clients had open for writing without a lock. A row proves that open, and at
 // feature version 4 only these inodes may be reclaimed for writing. No request tells that a machine
 // has finished its reclaims, because each of its mounts may recover separately. So the table is
-// bounded in size and in time. Without a row, only the machine's reclaim of a lock shows that lock.
+// bounded in size and in time. Without a row, the EndedBootTable decides.
 //
 // The table also has the fenced states: the opens for writing of the inodes that were locked. A
 // machine still uses such a state id if its reclaim has timed out. The number 0 stands for the
@@ -46,6 +46,9 @@ class ReclaimTable {
   // True if the last client of `boot` that had `inode` open for writing also had a lock on it.
   static bool has_lost_lock(storage::View& view, BootId boot, InodeId inode);
 
+  [[nodiscard]] bool has_unlocked_inodes(BootId boot) const {
+    return end_times_by_group_.contains(boot.value);
+  }
   // True if a machine with a row of `inode` may still need it. The next leader forgets end_hold,
   // which only prolongs the life of a removed file.
   [[nodiscard]] bool is_inode_held(InodeId inode) const;

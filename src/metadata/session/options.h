@@ -43,6 +43,8 @@ struct Options {
   Duration nfs_reclaim_timeout = std::chrono::days(7);
   size_t nfs_reclaim_limit_per_client = size_t{1} << 16;
   size_t nfs_reclaim_limit_per_shard = size_t{1} << 19;
+  // How many such machines a home shard remembers without a timeout. It is positive.
+  size_t nfs_ended_boot_limit = size_t{1} << 15;
   // The number of orphans that share one report round.
   size_t orphan_batch_size = 1 << 20;
 };

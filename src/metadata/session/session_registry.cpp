@@ -51,12 +51,20 @@ Task<Status> SessionRegistry::load_idle_times() {
     if (position == sessions_.end()) continue;
     record_coverage("session.idle_time_inherited");
     position->second.last_contact_time = contact_time;
+    if (position->second.row.is_nfs_client) preserve_idle_time(id);
   }
   co_return Status();
 }
 
+// A last renewal may still be on its way. After the contact timeout, every silence is logged.
+void SessionRegistry::preserve_idle_time(SessionId id) {
+  LiveSession& session = sessions_.at(id);
+  session.preservation_end_time = expiry_clock_ + (2 * get_contact_timeout(session.row));
+}
+
 // The shorter wait at the start of a term makes short terms count too.
 bool SessionRegistry::should_log_idle_time(const LiveSession& session) const {
+  if (expiry_clock_ < session.preservation_end_time) return get_idle_time(session) > Duration();
   if (session.has_contacted_leader || session.row.is_nfs_client) {
     return get_idle_time(session) >= get_contact_timeout(session.row);
   }

@@ -65,6 +65,8 @@ class SessionRegistry {
   // Part of a step, after its last read. Restarts the session's timer. Returns false if its end has
   // been proposed.
   bool record_contact(storage::View& view, SessionId session);
+  // Logs a present silence of the session from its start, so that a change of leaders keeps it.
+  void preserve_idle_time(SessionId id);
   // Returns nothing if the session's end has been proposed.
   [[nodiscard]] std::optional<Duration> find_idle_time(SessionId session) const;
   // True if the end of a session of this shard is committed.
@@ -88,6 +90,8 @@ class SessionRegistry {
     bool is_ending = false;
     // In this term.
     bool has_contacted_leader = false;
+    // On expiry_clock_. See preserve_idle_time.
+    Duration preservation_end_time{};
   };
 
   struct ClientUsage {

@@ -98,9 +98,8 @@ Task<Status> undo_lock(Compound& compound, home::UndoLockRequest request) {
   const auto ignore_refusal = [](const auto& result) {
     return metadata::has_transient_error(result) ? make_error(result.error()) : Status();
   };
-  const auto set_lock = [&](uint32_t index, const FileLock& lock) {
-    return compound.call_gateway(SetLockRequest{
-        compound.make_request_id(OperationPhase::kFinish, index), request.state.inode, lock});
+  const auto set_lock = [&](RequestId id, const FileLock& lock) {
+    return compound.call_gateway(SetLockRequest{id, request.state.inode, lock});
   };
   request.id = compound.make_request_id(OperationPhase::kSettle, kMaximumLockAttemptCount);
   const auto changes = co_await compound.call_home(request);
@@ -109,8 +108,12 @@ Task<Status> undo_lock(Compound& compound, home::UndoLockRequest request) {
   reach_crash_point("nfs.lock_undo_started");
   uint32_t index = kMaximumLockAttemptCount;
   for (const FileLock& change : *changes) {
-    if (index == kLastIndex) break;
-    CO_RETURN_IF_ERROR(ignore_refusal(co_await set_lock(index++, change)));
+    const std::optional<RequestId> id =
+        index < kLastIndex ? compound.make_request_id(OperationPhase::kFinish, index)
+                           : compound.find_spare_request_id(index - kLastIndex);
+    if (!id) break;
+    ++index;
+    CO_RETURN_IF_ERROR(ignore_refusal(co_await set_lock(*id, change)));
   }
   request.id = compound.make_request_id(OperationPhase::kSettle, kMaximumLockAttemptCount + 1);
   request.is_finished = true;
@@ -118,7 +121,8 @@ Task<Status> undo_lock(Compound& compound, home::UndoLockRequest request) {
   if (!has_nfs_status(finished, NfsStatus::kBadStateId)) co_return ignore_refusal(finished);
   // The open was closed meanwhile, perhaps before its locks were restored.
   co_return ignore_refusal(
-      co_await set_lock(kLastIndex, {compound.get_client(), changes->front().owner}));
+      co_await set_lock(compound.make_request_id(OperationPhase::kFinish, kLastIndex),
+                        {compound.get_client(), changes->front().owner}));
 }
 
 // See home::SizeRefresh. The holder's own writes have given its client the size at the unlock. That

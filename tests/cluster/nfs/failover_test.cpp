@@ -1,4 +1,6 @@
 #include "cluster/support/linux_guest_fixture.h"
+#include "cluster/support/private_network.h"
+#include "failover/host_network.h"
 
 namespace reelfs::cluster_test {
 namespace {
@@ -20,6 +22,25 @@ TEST_F(NfsFailoverTest, KernelClientsKeepFilesAndLocksWhileFloatingAddressesMove
 }
 
 TEST_F(NfsFailoverTest, KernelClientsKeepFilesAndLocksBehindHaproxy) { run_scenario("haproxy"); }
+
+TEST(LinuxNetworkTest, FindsOnlyTheRoutersOfItsInterface) {
+  const PrivateNetwork private_network;
+  ASSERT_TRUE(has_outcome(run_shell(testing::TempDir(), R"sh(
+    ip link add front type veth peer name back
+    ip link set front up && ip address add 10.1.0.1/24 dev front
+    ip link set back up && ip address add 10.2.0.1/24 dev back
+    ip route add 10.3.0.0/24 via 10.1.0.254
+    ip route add 10.4.0.0/24 via 10.2.0.254
+  )sh"),
+                          0, ""));
+  const auto network = failover::open_linux_network("front").value();
+  for (const auto& [host, expected] :
+       {std::pair("10.5.0.1", ""), std::pair("10.3.0.1", "10.1.0.254"), std::pair("10.1.0.2", ""),
+        std::pair("10.4.0.1", "")}) {
+    const auto router = network->find_router(failover::parse_ipv4_address(host).value());
+    EXPECT_EQ(router ? failover::format_ipv4_address(*router) : "", expected) << host;
+  }
+}
 
 }  // namespace
 }  // namespace reelfs::cluster_test

@@ -13,8 +13,9 @@ import stat
 import time
 
 from delaying_proxy import DelayingProxy
-from harness import (BRIDGE_ADDRESS, SUBNET, BackgroundCall, Cluster, Host, InvalidRunError, capture_errno, read_file,
+from harness import (BRIDGE_ADDRESS, BackgroundCall, Cluster, Host, capture_errno, read_file,
                      run_scenario, switch_user, wait_until, write_durably, write_file)
+from knfsd import start_knfsd
 
 UNCACHED_OPTIONS = "vers=4.2,lookupcache=none,noac"
 # The prefix of the owner in the first LOCK of a process.
@@ -34,20 +35,6 @@ def start_ganesha(cluster):
                                       "-L", "STDERR", "-p", f"{directory}/ganesha.pid"])
     wait_until(lambda: b"NFS SERVER INITIALIZED" in read_file(f"{directory}/ganesha.log"), 60, "NFS-Ganesha has not started")
     return host.address
-
-
-def start_knfsd(cluster):
-    guest = cluster.start_guest()
-    exit_code, output = guest.run_shell(f"""set -e
-        mount -t tmpfs tmpfs /var/lib/nfs && touch /var/lib/nfs/etab && mkdir /var/lib/nfs/v4recovery
-        modprobe nfsd --ignore-install && mount -t nfsd nfsd /proc/fs/nfsd
-        echo 0 >/proc/sys/fs/leases-enable  # Recalls of delegations would limit the rate of renames.
-        exportfs -i -o rw,fsid=0,insecure,no_root_squash,no_subtree_check {SUBNET}:/mnt
-        rpc.mountd -N 2 -N 3 >/dev/null 2>&1
-        rpc.nfsd -N 3 --grace-time 10 8""")
-    if exit_code:
-        raise InvalidRunError(f"the start of knfsd exited with {exit_code}: {output}")
-    return guest.address
 
 
 def check_setuid(guest, other, proxy):
@@ -204,7 +191,8 @@ def check_zeroed_range(guest, other, proxy):
     return zero_count > 0, f"{zero_count} appended bytes in the locked range read as zeros"
 
 
-SERVERS = {"reelfs": lambda cluster: cluster.addresses[0], "ganesha": start_ganesha, "knfsd": start_knfsd}
+SERVERS = {"reelfs": lambda cluster: cluster.addresses[0], "ganesha": start_ganesha,
+           "knfsd": lambda cluster: start_knfsd(cluster).address}
 CHECKS = {"setuid": check_setuid, "parent": check_parent, "reopening": check_reopening, "appends": check_appends,
           "killed_lock": check_killed_lock, "republished_name": check_republished_name, "zeroed_page": check_zeroed_page,
           "zeroed_range": check_zeroed_range}

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/handover_fixture.h"
 #include "support/cluster_test.h"
@@ -186,9 +185,8 @@ TEST_F(FirewalledNodeTest, IsDeadAlthoughOldConnectionsWork) {
 
 using PartlyConnectedGatewayTest = simulation::HandoverFixture;
 
-// The last check is expected to fail, because a client's reads are not relayed. An NFS client
-// cannot choose another gateway.
-TEST_F(PartlyConnectedGatewayTest, KnownIssueReadsAStripeOfUnreachableHolders) {
+// An NFS client cannot choose another gateway.
+TEST_F(PartlyConnectedGatewayTest, ReadsAStripeOfUnreachableHolders) {
   ASSERT_NO_FATAL_FAILURE(start_with_stripes(make_disk_options(7, 1, 60min), 1));
   const InodeId inode = run_client(session_->lookup_entry({}, {kRootInode, "0"})).value().inode;
   const auto call_node = [&](uint32_t node, auto request) {
@@ -201,8 +199,7 @@ TEST_F(PartlyConnectedGatewayTest, KnownIssueReadsAStripeOfUnreachableHolders) {
   const ReadRequest request{.inode = inode, .length = kChunkedFileSize};
   ASSERT_TRUE(call_node(0, request));
   ASSERT_TRUE(call_node(6, GetAttributesRequest{inode}));
-  const testing::AssertionResult read_result = call_node(6, request);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_result), "read_result");
+  EXPECT_TRUE(call_node(6, request));
 }
 
 }  // namespace

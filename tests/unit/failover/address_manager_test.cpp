@@ -18,6 +18,7 @@ constexpr uint32_t kAddressCount = 6;
 // Its candidates are the nodes 0, 1 and 2, in this order.
 constexpr Ipv4Address kAddress{0};
 constexpr ClientConnection kConnection{Ipv4Address(99), 700, 2049};
+constexpr Ipv4Address kRouter{98};
 constexpr Duration kSettleTime = AddressManager::kEligibilityDelay + 2s;
 
 ClusterMap make_map(size_t node_count, size_t nodes_per_domain = 1) {
@@ -54,9 +55,13 @@ class FakeHostNetwork final : public HostNetwork {
     const bool is_answered = reaches_clients && protocol == answered_protocol;
     std::vector<Ipv4Address> answered_hosts;
     std::ranges::copy_if(hosts, std::back_inserter(answered_hosts), [&](Ipv4Address host) {
-      return is_answered && !unreachable_hosts.contains(host);
+      return is_answered && !unreachable_hosts.contains(host) &&
+             (protocol == ProbeProtocol::kIcmp || !find_router(host));
     });
     return std::exchange(answered_hosts_[protocol], std::move(answered_hosts));
+  }
+  std::optional<Ipv4Address> find_router(Ipv4Address host) override {
+    return host == router ? std::nullopt : router;
   }
   [[nodiscard]] bool has_address(Ipv4Address address) const {
     const auto found = expiry_times.find(address);
@@ -65,6 +70,8 @@ class FakeHostNetwork final : public HostNetwork {
 
   bool is_failing = false;
   bool reaches_clients = true;
+  // If set, every other host is behind it.
+  std::optional<Ipv4Address> router;
   std::set<Ipv4Address> unreachable_hosts;
   std::optional<ProbeProtocol> answered_protocol = ProbeProtocol::kIcmp;
   std::map<Ipv4Address, Duration> expiry_times;
@@ -320,6 +327,32 @@ TEST_F(AddressManagerTest, EveryAddressKeepsAHolderIfEachNodeLosesAClient) {
   EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
 }
 
+TEST_F(AddressManagerTest, NodeYieldsItsAddressesIfItLosesTheRouterOfClientsThatIgnorePings) {
+  for (const size_t node : {0, 1, 2}) {
+    get_network(node).answered_protocol = ProbeProtocol::kArp;
+    get_network(node).router = kRouter;
+  }
+  simulator_.run_for(1min);
+  EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
+  get_network(0).reaches_clients = false;
+  simulator_.run_for(10s);
+  EXPECT_THAT(count_addresses(), ElementsAre(0, 3, 3));
+}
+
+TEST_F(AddressManagerTest, NodeYieldsItsAddressesIfItLosesItsRouterBeforeAnyClientHasConnected) {
+  for (const Machine& machine : machines_) machine.host->kill_process();
+  for (const size_t node : {0, 1, 2}) {
+    start_node(node);
+    get_network(node).router = kRouter;
+  }
+  get_network(0).reaches_clients = false;
+  simulator_.run_for(15s);
+  EXPECT_THAT(count_addresses(), ElementsAre(0, 3, 3));
+  get_network(0).reaches_clients = true;
+  simulator_.run_for(kSettleTime);
+  EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
+}
+
 // The check is expected to fail, because no neighbor can confirm that such a client is running.
 TEST_F(AddressManagerTest, KnownIssueNodeYieldsItsAddressesIfItsClientsAnswerNoProbe) {
   for (const size_t node : {0, 1, 2}) get_network(node).answered_protocol.reset();
@@ -339,7 +372,7 @@ TEST_F(AddressManagerTest, NodeYieldsItsAddressesWhileNoClientIsConnected) {
   EXPECT_THAT(count_addresses(), ElementsAre(2, 2, 2));
 }
 
-// The check is expected to fail, because no node knows a host to probe.
+// The check is expected to fail, because without a router no node knows a host to probe.
 TEST_F(AddressManagerTest, KnownIssueNodeYieldsItsAddressesBeforeAnyClientHasConnected) {
   for (const Machine& machine : machines_) machine.host->kill_process();
   for (const size_t node : {0, 1, 2}) start_node(node);
@@ -375,6 +408,37 @@ TEST_F(AddressManagerTest, AddressesWhoseCandidatesHaveNeverRunKeepAHolder) {
     call_manager(index, [](auto& manager) { manager.set_map(make_map(10)); });
   simulator_.run_for(10s);
   EXPECT_THAT(count_addresses(), ElementsAre(4, 1, 1));
+}
+
+// The check is expected to fail, because only the controller says which distant nodes are silent.
+TEST_F(AddressManagerTest, KnownIssueAddressKeepsAHolderIfItsRunningCandidatesAreIneligible) {
+  do_shards_answer_ = true;
+  for (size_t index = 0; index < kNodeCount; ++index)
+    call_manager(index, [](auto& manager) { manager.set_map(make_map(10)); });
+  set_quorum(2, false);
+  simulator_.run_for(1min);
+  const Ipv4Address address(2);
+  const bool has_holder =
+      get_network(0).has_address(address) || get_network(1).has_address(address);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_holder), "has_holder");
+}
+
+TEST_F(AddressManagerTest, NodesWithoutALinkBetweenThemHoldNoAddressTwice) {
+  simulator_.get_network().partition_hosts({machines_[0].host}, {machines_[1].host});
+  simulator_.run_for(3s);
+  const auto has_changed = [&] { return count_addresses() != std::vector<size_t>{2, 2, 2}; };
+  EXPECT_FALSE(simulator_.run_until(has_changed, 1min));
+  simulator_.get_network().heal_partitions();
+  EXPECT_FALSE(simulator_.run_until(has_changed, 20s));
+
+  simulator_.get_network().partition_hosts({machines_[0].host}, {machines_[1].host});
+  simulator_.run_for(3s);
+  set_connection(0);
+  get_network(1).tickled_connections.clear();
+  machines_[0].host->kill_process();
+  simulator_.run_for(100ms);
+  EXPECT_THAT(count_addresses(), ElementsAre(0, 3, 3));
+  EXPECT_THAT(get_network(1).tickled_connections, ElementsAre(kConnection));
 }
 
 TEST_F(AddressManagerTest, HealthyClusterMovesNoAddress) {

@@ -59,5 +59,34 @@ TEST_F(NfsAvailability, UnsentRepliesOfAllConnectionsShareOneMemoryLimit) {
   }
 }
 
+TEST_F(NfsAvailability, ReadsAreShortWhileVeryManyConnectionsHaveUnsentReplies) {
+  constexpr uint32_t kClientCount = 300;
+  constexpr uint64_t kMemoryLimit = uint64_t{260} << 20;
+  const OpenedFile file = nfs_.open_file("texture");
+  nfs_.write_file(file, kMaximumTransferSize, "end");
+  const PutHandleOperation handle{file.handle};
+  const ReadOperation read{.length = kMaximumTransferSize};
+  std::deque<NfsClient> readers;
+  for (uint32_t index = 0; index < kClientCount; ++index)
+    readers.emplace_back(cluster_, fmt::format("127.0.{}.{}", 1 + index / 200, index % 200))
+        .start_session();
+  for (NfsClient& reader : readers) {
+    reader.set_receiving_paused(true);
+    reader.send_record(reader.make_call(handle, read).record);
+  }
+  simulator_.run_for(2s);
+  const auto reply = nfs_.run_compound(handle, read);
+  EXPECT_EQ(reply.get_result().data.size(), 64 << 10);
+  EXPECT_FALSE(reply.get_result().is_end_of_file);
+
+  uint64_t byte_count = 0;
+  for (NfsClient& reader : readers) {
+    reader.set_receiving_paused(false);
+    byte_count += reader.receive_record().value().size();
+  }
+  EXPECT_LE(byte_count, kMemoryLimit);
+  EXPECT_EQ(nfs_.run_compound(handle, read).get_result().data.size(), kMaximumTransferSize);
+}
+
 }  // namespace
 }  // namespace reelfs::nfs

@@ -154,6 +154,29 @@ TEST(Listing, OmitsOnlyWhatTheClientHasPassed) {
   EXPECT_TRUE(is_link_listed(listing, 5, 30));
 }
 
+// Lists `link_count` links, and returns whether the last one is listed again under a new name.
+bool is_last_link_repeated(uint64_t link_count) {
+  ListingTable table;
+  std::vector<DirectoryEntry> entries;
+  const auto is_listed = [&](uint64_t inode, uint64_t cookie) {
+    entries.assign(1, {.inode = InodeId(inode), .cookie = DirectoryCookie(cookie)});
+    table.remove_repeated_links({}, DirectoryCookie(cookie - 1), entries);
+    return !entries.empty();
+  };
+  for (uint64_t number = 1; number <= link_count; ++number) is_listed(number, number);
+  return is_listed(link_count, link_count + 1);
+}
+
+TEST(ListingTable, CoversAMillionLinksOfOneListing) {
+  EXPECT_FALSE(is_last_link_repeated(1'000'000));
+}
+
+// The check is expected to fail, because the memory of a listing is bounded.
+TEST(ListingTable, KnownIssueCoversEveryLinkOfOneListing) {
+  const bool is_repeated = is_last_link_repeated(1'000'001);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_repeated), "is_repeated");
+}
+
 TEST(ListingTable, EvictsTheOldestListing) {
   ListingTable table(1000);
   const auto is_listed = [&](uint64_t verifier, uint64_t start_cookie) {

@@ -142,6 +142,44 @@ TEST_F(NfsDeniedLockRepetition, UndoDoesNotReleaseAConcurrentLockOfItsOwner) {
   EXPECT_TRUE(is_locked(10));
 }
 
+// The check is expected to fail. Linux resends the LOCK, also of a killed caller, on a hard mount.
+TEST_F(NfsDeniedLockRepetition, KnownIssueUndoThatIsNeverResentDelaysNoLaterLock) {
+  restart_dead_nodes();
+  crash_during_call(call_, "nfs.lock_undo_started");
+  simulator_.run_for(20s);
+  const LockOperation lock{.offset = 10, .length = 5, .is_new_owner = false, .state = state_};
+  const NfsStatus status = run_on_second_slot(handle_, lock).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, NfsStatus::kOk), "status");
+}
+
+TEST_F(NfsLockState, DeniedRepetitionRestoresMoreRangesThanOneRequestSlotHasIndexes) {
+  constexpr uint64_t kEnd = 1200;
+  LockOperation lock{.length = 1, .is_new_owner = false};
+  for (lock.offset = 12; lock.offset < kEnd; lock.offset += 2) {
+    lock.state = state_;
+    state_ = nfs_.run_compound(handle_, lock).get_result();
+  }
+  NfsClient other(cluster_, "127.0.0.10");
+  other.connect_to(NodeId(2));
+  other.start_session();
+  const OpenedFile other_file = other.open_file("file");
+  const auto call = nfs_.make_call(handle_, LockOperation{.is_new_owner = false, .state = state_});
+  crash_during_call(call, "nfs.lock_changed");
+  run_on_second_slot(handle_, UnlockOperation{.state = state_, .offset = kEnd});
+  ASSERT_EQ(other.run_compound(handle_, NfsClient::make_first_lock(other_file, kEnd, 1)).status,
+            NfsStatus::kOk);
+  for (int send_count = 0; send_count < 2; ++send_count) {
+    ASSERT_EQ(nfs_.send_call(call).status, NfsStatus::kDenied);
+    for (const uint64_t offset : {uint64_t{12}, uint64_t{13}, kEnd - 2, kEnd - 1}) {
+      EXPECT_EQ(
+          other.run_compound(handle_, TestLockOperation{.offset = offset, .length = 1}).status,
+          offset % 2 == 0 ? NfsStatus::kDenied : NfsStatus::kOk)
+          << offset;
+    }
+    nfs_.connect_to(NodeId(2));
+  }
+}
+
 // The check is expected to fail, because one row has all lock states of a client on a file.
 TEST_F(NfsLockState, KnownIssueOneClientHasMoreThan1024LockOwners) {
   NfsStatus status = NfsStatus::kOk;
@@ -206,8 +244,7 @@ TEST_F(NfsLockState, DisconnectedMachineKeepsItsLockBesideACloneAtItsAddress) {
   expect_first_machine_keeps_lock(nfs_);
 }
 
-// The check is expected to fail, because a new leader does not know the last renewal of a lease.
-TEST_F(NfsLockState, KnownIssueLeaderChangeDoesNotProlongTheWaitAfterAReboot) {
+TEST_F(NfsLockState, LeaderChangeDoesNotProlongTheWaitAfterAReboot) {
   const auto client =
       nfs_.send_call(nfs_.make_raw_call(ExchangeIdOperation{.verifier = 2, .owner = nfs_.owner}))
           .get_result();
@@ -222,8 +259,7 @@ TEST_F(NfsLockState, KnownIssueLeaderChangeDoesNotProlongTheWaitAfterAReboot) {
   }
   ASSERT_EQ(nfs_.send_call(creation).status, NfsStatus::kDelay);
   simulator_.run_for(66s);
-  const NfsStatus creation_status = nfs_.send_call(creation).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(creation_status, NfsStatus::kOk), "creation_status");
+  EXPECT_EQ(nfs_.send_call(creation).status, NfsStatus::kOk);
 }
 
 // The check is expected to fail: the server cannot distinguish this from a reboot.

@@ -15,6 +15,7 @@ class NfsReclaim : public NfsTest {
   static constexpr Duration kReclaimTimeout = 5min;
   static constexpr size_t kLimitPerClient = 100;
   static constexpr size_t kLimitPerShard = 150;
+  static constexpr size_t kEndedBootLimit = 4;
 
   NfsReclaim() : NfsTest(make_cluster_options()) {}
 
@@ -81,6 +82,7 @@ class NfsReclaim : public NfsTest {
     options.node.metadata.sessions.nfs_reclaim_timeout = kReclaimTimeout;
     options.node.metadata.sessions.nfs_reclaim_limit_per_client = kLimitPerClient;
     options.node.metadata.sessions.nfs_reclaim_limit_per_shard = kLimitPerShard;
+    options.node.metadata.sessions.nfs_ended_boot_limit = kEndedBootLimit;
     return options;
   }
   template <typename Request>
@@ -309,6 +311,45 @@ TEST_F(NfsReclaim, ReclaimOfALockFencesAFileWithoutARow) {
   EXPECT_EQ(reclaim_and_write(unlocked), NfsStatus::kOk);
 }
 
+// Linux reclaims no lock of a killed holder, but writes its buffered data.
+TEST_F(NfsReclaim, LockThatIsNotReclaimedFencesItsFileAfterTheTimeout) {
+  OpenedFile locked = nfs_.open_file("locked");
+  OpenedFile unlocked = nfs_.open_file("unlocked");
+  lock_file(locked);
+  evict_client();
+  simulator_.run_for(kReclaimTimeout + 1min);
+  restart_all_nodes();
+  ASSERT_EQ(count_rows(), 0);
+  nfs_.start_reclaim();
+  EXPECT_EQ(reclaim_and_write(locked), NfsStatus::kIoError);
+  EXPECT_EQ(reclaim_and_write(unlocked), NfsStatus::kOk);
+}
+
+TEST_F(NfsReclaim, LocksBeyondTheRowLimitsFenceTheirFiles) {
+  OpenedFile unlocked = nfs_.open_file("unlocked");
+  std::vector<OpenedFile> files;
+  for (size_t index = 0; index <= kLimitPerClient; ++index)
+    lock_file(files.emplace_back(nfs_.open_file(std::to_string(index))));
+  evict_client();
+  nfs_.start_reclaim();
+  for (OpenedFile& file : files) ASSERT_EQ(reclaim_and_write(file), NfsStatus::kIoError);
+  EXPECT_EQ(reclaim_and_write(unlocked), NfsStatus::kOk);
+}
+
+TEST_F(NfsReclaim, ForgottenMachineIsFenced) {
+  OpenedFile locked = nfs_.open_file("locked");
+  lock_file(locked);
+  for (uint64_t boot_verifier = 2; boot_verifier <= kEndedBootLimit + 1; ++boot_verifier) {
+    evict_client();
+    nfs_.start_session(boot_verifier);
+    nfs_.open_file("frame");
+  }
+  evict_client();
+  simulator_.run_for(kReclaimTimeout + 1min);
+  nfs_.start_reclaim();
+  EXPECT_EQ(reclaim_and_write(locked), NfsStatus::kIoError);
+}
+
 TEST_F(NfsReclaim, UnlockedOpenOfAnotherMountDoesNotUnfenceTheFirst) {
   OpenedFile file = nfs_.open_file("file");
   lock_file(file);
@@ -325,8 +366,15 @@ TEST_F(NfsReclaim, UnlockedOpenOfAnotherMountDoesNotUnfenceTheFirst) {
 TEST_F(NfsReclaim, ReclaimWithoutARowNeedsWritePermission) {
   OpenedFile file = nfs_.open_file("file");
   nfs_.close_file(file);
+  evict_client();
+  nfs_.start_reclaim();
   nfs_.user = 1000;
   EXPECT_EQ(reclaim_file(file, kNfsShareWrite), NfsStatus::kAccessDenied);
+}
+
+TEST_F(NfsReclaim, MachineThatNeverExpiredCannotReclaimAfterItsCompletion) {
+  OpenedFile file = nfs_.open_file("file");
+  EXPECT_EQ(reclaim_file(file), NfsStatus::kNoGrace);
 }
 
 // The check is expected to fail: nothing shows that the first mount still has the file open.
@@ -431,6 +479,37 @@ TEST_F(NfsReclaim, RowsAreBoundedInNumberAndInTime) {
   EXPECT_EQ(count_rows(), 0);
   nfs_.start_reclaim();
   EXPECT_EQ(reclaim_and_write(file), NfsStatus::kOk);
+}
+
+class NfsExpiryAtVersion4 : public NfsUpgradeTest {
+ protected:
+  NfsExpiryAtVersion4() : NfsUpgradeTest(kFeatureVersion4) {}
+
+  // Returns the status of a write after the upgrade, by a machine that does not reclaim its lock.
+  NfsStatus write_locked_file_after_expiry() {
+    const OpenedFile file = nfs_.open_file("locked");
+    const PutHandleOperation handle{file.handle};
+    nfs_.run_compound(handle, NfsClient::make_first_lock(file, 0, 1));
+    simulator_.run_for(130s);
+    finish_upgrade();
+    nfs_.start_reclaim();
+    const auto reclaim = nfs_.run_compound(
+        handle,
+        OpenOperation{.share_access = kNfsShareBoth, .claim = OpenOperation::Claim::kReclaim});
+    EXPECT_EQ(reclaim.status, NfsStatus::kOk);
+    return nfs_.run_compound(handle, WriteOperation{.state = reclaim.get_result().state}).status;
+  }
+};
+
+TEST_F(NfsExpiryAtVersion4, LockedFileIsFencedBesideAnUnlockedOne) {
+  nfs_.open_file("unlocked");
+  EXPECT_EQ(write_locked_file_after_expiry(), NfsStatus::kIoError);
+}
+
+// The check is expected to fail: this leaves no row, like an unlocked file at feature version 3.
+TEST_F(NfsExpiryAtVersion4, KnownIssueOnlyOpenFileIsFenced) {
+  const NfsStatus status = write_locked_file_after_expiry();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, NfsStatus::kIoError), "status");
 }
 
 TEST_F(NfsUpgradeTest, ReclaimsAndPreservedFilesStartWithTheUpgrade) {
