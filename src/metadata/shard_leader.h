@@ -49,8 +49,10 @@ class ShardLeader final : public LeaderContext, public EffectObserver {
   // Runs `body`, a function Result<Response>(View&), exactly once for `id`, while no transaction
   // uses `inode`. An error discards the body's writes, and is recorded unless it is transient. No
   // read follows the body, so its side effects come after its own last read, as in any step.
+  // `changes_leased_values` may be false only if the body changes nothing that clients cache.
   template <typename Body, typename Reply = std::invoke_result_t<Body&, storage::View&>>
-  Task<Reply> mutate_inode(RequestId id, InodeId inode, Body body) {
+  Task<Reply> mutate_inode(RequestId id, InodeId inode, Body body,
+                           bool changes_leased_values = true) {
     LockHolder lock(get_locks(), make_age());
     CO_RETURN_IF_ERROR(co_await lock.acquire_locks({make_inode_claim(inode, LockMode::kExclusive)},
                                                    WaitPolicy::kWaitForAny, kLockTimeout));
@@ -60,7 +62,7 @@ class ShardLeader final : public LeaderContext, public EffectObserver {
     const auto run_body = [&](storage::View& view) -> Result<Reply> {
       was_suspended = are_changes_suspended();
       if (was_suspended) return make_error(ErrorCode::kConflict);
-      is_leased = !leases_.admit_change(list_changed_leases(view, inode));
+      is_leased = changes_leased_values && !leases_.admit_change(list_changed_leases(view, inode));
       if (is_leased) return make_error(ErrorCode::kConflict);
       Reply new_reply = body(view);
       if (has_transient_error(new_reply)) return make_error(std::move(new_reply.error()));

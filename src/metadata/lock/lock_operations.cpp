@@ -74,10 +74,11 @@ Task<LockReply> set_lock(ShardLeader& leader, SetLockRequest request) {
   // The copy of the request that has made the change notifies the waiters.
   FileLock released = request.lock;
   released.type = LockType::kUnlock;
-  LockReply reply =
-      co_await leader.mutate_inode(request.id, request.inode, [&](storage::View& view) {
-        return change_lock(view, leader.get_files(), request, released);
-      });
+  const auto change = [&](storage::View& view) {
+    return change_lock(view, leader.get_files(), request, released);
+  };
+  LockReply reply = co_await leader.mutate_inode(request.id, request.inode, change,
+                                                 /*changes_leased_values=*/false);
   if (reply || find_nfs_status(reply.error()) != NfsStatus::kNotSame)
     reservations.end_reservations(request.inode, request.lock, /*is_granted=*/reply && !*reply);
   leader.get_files().get_lock_waiters().notify_release(request.inode, released);

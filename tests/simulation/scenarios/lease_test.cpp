@@ -23,6 +23,18 @@ TEST_F(LeaseTest, WriteRecallsCachedAttributes) {
   EXPECT_EQ(reader_.get_attributes(texture_).size, 5);
 }
 
+TEST_F(LeaseTest, LockRecallsNothing) {
+  warm_cache();
+  for (const LockType type : {LockType::kExclusive, LockType::kUnlock}) {
+    const FileLock lock{.session = session_.get_id(), .type = type};
+    ASSERT_FALSE(
+        client_.run_task(session_.call(SetLockRequest{.inode = texture_, .lock = lock})).value());
+  }
+  const Duration start = simulator_.get_time();
+  EXPECT_EQ(reader_.get_attributes(texture_).inode, texture_);
+  EXPECT_LT(simulator_.get_time() - start, NetworkConditions().minimum_delay);
+}
+
 TEST_F(LeaseTest, LinkInAnotherDirectoryRecallsCachedLinkCount) {
   warm_cache();
   ASSERT_TRUE(is_ok(client_.run_task(session_.link_inode({}, texture_, {kRootInode, "link"}))));
