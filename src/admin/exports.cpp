@@ -75,26 +75,19 @@ Task<Result<InodeId>> select_export_root(ClusterConnection& connection, const Ex
       added.path, roots.size());
 }
 
-Task<Status> change_exports(ClusterConnection& connection,
-                            controller::ChangeExportsRequest request) {
-  CO_ASSIGN_OR_RETURN(const MapVersion version,
-                      co_await send_command(connection, std::move(request)));
-  co_return co_await wait_for_map_enforcement(connection, version);
-}
-
 }  // namespace
 
 Task<Status> add_export(ClusterConnection& connection, Export added) {
   CO_ASSIGN_OR_RETURN(added.root, co_await select_export_root(connection, added));
-  co_return co_await change_exports(connection,
-                                    controller::ChangeExportsRequest{.added = std::move(added)});
+  co_return co_await enforce_map_change(
+      connection, controller::ChangeExportsRequest{.added = std::move(added)});
 }
 
 Task<Status> remove_export(ClusterConnection& connection, std::string path) {
   if (std::ranges::count(connection.get_map().exports, path, &Export::path) == 0) {
     co_return make_error(ErrorCode::kNotFound, "{} is not exported", path);
   }
-  co_return co_await change_exports(
+  co_return co_await enforce_map_change(
       connection, controller::ChangeExportsRequest{.removed_path = std::move(path)});
 }
 

@@ -198,7 +198,8 @@ Task<Status> advance_merge(ClusterConnection& connection, NodeId target) {
 Task<Status> revoke_credential(ClusterConnection& connection, Revocation revocation) {
   CO_RETURN_IF_ERROR(co_await send_command(
       connection, controller::RevokeCredentialRequest{std::move(revocation)}, kControllerTimeout));
-  co_return Status();
+  CO_ASSIGN_OR_RETURN(const MapVersion version, co_await read_confirmed_version(connection));
+  co_return co_await wait_for_map_enforcement(connection, version);
 }
 
 Status check_safe_to_stop(const ClusterStatus& status, const std::set<NodeId>& nodes) {

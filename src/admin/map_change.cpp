@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "controller/former_replica_sets.h"
 #include "controller/requests.h"
 #include "runtime/concurrency_limit.h"
 #include "server/requests.h"
@@ -43,10 +44,28 @@ Task<bool> is_recovered_within(ClusterConnection& connection, const ShardInfo& s
                                const std::set<NodeId>& nodes) {
   const auto leader =
       co_await connection.get_router().call_leader(shard.id, server::GetLeaderStatusRequest());
-  if (!leader || raft::get_recovery_epoch(leader->term) == 0) co_return false;
-  std::set<NodeId> voter_nodes;
-  for (const raft::Member voter : leader->configuration.voters) voter_nodes.insert(voter.node);
-  co_return !shard.has_majority_in(voter_nodes) && std::ranges::includes(nodes, voter_nodes);
+  co_return leader&& controller::is_recovered_to_minority(shard, leader->term,
+                                                          leader->configuration) &&
+      std::ranges::all_of(leader->configuration.voters,
+                          [&](raft::Member voter) { return nodes.contains(voter.node); });
+}
+
+Task<Status> fetch_map_version(ClusterConnection& connection, MapVersion version,
+                               std::set<NodeId> updated_nodes) {
+  for (const NodeId node : updated_nodes) {
+    if (co_await connection.refresh_map(connection.get_map().nodes[node.value].address)) break;
+  }
+  if (connection.get_map().version >= version) co_return Status();
+  co_return make_error(ErrorCode::kUnavailable, "no node returns version {} of the cluster map",
+                       version);
+}
+
+Error make_unconfirmed_error(const std::vector<NodeId>& replicas) {
+  return make_error(ErrorCode::kUnavailable,
+                    "the change is stored, but most of the nodes {} have not confirmed it, and "
+                    "may apply the previous settings until they reach the other nodes",
+                    fmt::join(replicas, ", "))
+      .value();
 }
 
 }  // namespace
@@ -56,39 +75,38 @@ Task<Status> wait_for_map_distribution(ClusterConnection& connection, MapVersion
   co_return co_await connection.refresh_map();
 }
 
+Task<Result<MapVersion>> read_confirmed_version(ClusterConnection& connection) {
+  return connection.get_router().call_leader(kControllerShard, controller::make_version_query(),
+                                             kMapChangeTimeout);
+}
+
 Task<Status> confirm_map(ClusterConnection& connection) {
-  // The controller of every release answers this empty change with its confirmed version.
-  CO_ASSIGN_OR_RETURN(const MapVersion version,
-                      co_await connection.get_router().call_leader(
-                          kControllerShard, controller::ChangeExportsRequest(), kMapChangeTimeout));
+  CO_ASSIGN_OR_RETURN(const MapVersion version, co_await read_confirmed_version(connection));
   if (connection.get_map().version >= version) co_return Status();
-  for (const NodeId node : co_await wait_for_updated_nodes(connection, version)) {
-    if (co_await connection.refresh_map(connection.get_map().nodes[node.value].address)) break;
-  }
-  if (connection.get_map().version >= version) co_return Status();
-  co_return make_error(ErrorCode::kUnavailable, "no node returns version {} of the cluster map",
-                       version);
+  std::set<NodeId> updated_nodes = co_await wait_for_updated_nodes(connection, version);
+  co_return co_await fetch_map_version(connection, version, std::move(updated_nodes));
 }
 
 Task<Status> wait_for_map_enforcement(ClusterConnection& connection, MapVersion version) {
-  const std::set<NodeId> updated_nodes = co_await wait_for_updated_nodes(connection, version);
-  CO_RETURN_IF_ERROR(co_await connection.refresh_map());
-  std::vector<ShardInfo> shards = connection.get_map().shards;
-  shards.push_back(connection.get_map().controller);
+  std::set<NodeId> updated_nodes = co_await wait_for_updated_nodes(connection, version);
+  CO_RETURN_IF_ERROR(co_await fetch_map_version(connection, version, updated_nodes));
+  const std::shared_ptr<const ClusterMap> map = connection.share_map();
+  std::vector<ShardInfo> shards = map->shards;
+  shards.push_back(map->controller);
   for (const ShardInfo& shard : shards) {
     if (shard.is_abandoned || shard.has_majority_in(updated_nodes)) continue;
     if (co_await is_recovered_within(connection, shard, updated_nodes)) continue;
-    co_return make_error(
-        ErrorCode::kUnavailable,
-        "the change is stored, but most of the nodes {} have not confirmed it, and "
-        "may apply the previous settings until they reach the other nodes",
-        fmt::join(shard.replicas, ", "));
+    co_return make_error(make_unconfirmed_error(shard.replicas));
   }
-  if (std::ranges::any_of(connection.get_map().nodes, [&](const NodeInfo& node) {
-        return node.state != NodeState::kRemoved && !updated_nodes.contains(node.id);
-      })) {
+  for (const NodeInfo& node : map->nodes) {
+    if (node.state == NodeState::kRemoved) updated_nodes.insert(node.id);
+  }
+  for (const FormerReplicaSet& former : map->former_replica_sets) {
+    if (!has_majority(former.replicas, updated_nodes))
+      co_return make_error(make_unconfirmed_error(former.replicas));
+  }
+  if (updated_nodes.size() < map->nodes.size())
     co_await sleep_for(kMapLeaseDuration + kMapLeaseDriftMargin);
-  }
   co_return Status();
 }
 

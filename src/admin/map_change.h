@@ -10,10 +10,12 @@ inline constexpr Duration kMapChangeTimeout = 10s;
 
 // Returns when `connection` and every node that answers have `version` of the map.
 Task<Status> wait_for_map_distribution(ClusterConnection& connection, MapVersion version);
-// The same, and no other node applies the exports or the retention of an older map afterwards.
+// The same, and no other node serves a client by an older map afterwards.
 // Fails with kUnavailable if a majority of some shard lacks `version`. See server::MapConfirmer.
 Task<Status> wait_for_map_enforcement(ClusterConnection& connection, MapVersion version);
 
+// Returns a version with every change of the map that was acknowledged before this call.
+Task<Result<MapVersion>> read_confirmed_version(ClusterConnection& connection);
 // Returns when `connection` has every change of the map that was acknowledged before this call.
 // Fails without a majority of the controller.
 Task<Status> confirm_map(ClusterConnection& connection);
@@ -44,6 +46,14 @@ Task<Status> change_cluster_map(ClusterConnection& connection, Request request,
   CO_ASSIGN_OR_RETURN(const MapVersion version,
                       co_await send_command(connection, std::move(request), timeout));
   co_return co_await wait_for_map_distribution(connection, version);
+}
+
+// The same for a change that takes rights away. See wait_for_map_enforcement.
+template <typename Request>
+Task<Status> enforce_map_change(ClusterConnection& connection, Request request) {
+  CO_ASSIGN_OR_RETURN(const MapVersion version,
+                      co_await send_command(connection, std::move(request)));
+  co_return co_await wait_for_map_enforcement(connection, version);
 }
 
 }  // namespace reelfs::admin

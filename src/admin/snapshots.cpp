@@ -24,7 +24,7 @@ Task<Status> create_snapshot(ClusterConnection& connection, std::string name) {
 Task<Status> delete_snapshot(ClusterConnection& connection, std::string name) {
   if (connection.get_map().snapshot_catalog.find_snapshot(name) == nullptr)
     co_return make_error(ErrorCode::kNotFound, "no snapshot has that name");
-  co_return co_await change_cluster_map(
+  co_return co_await enforce_map_change(
       connection, controller::ChangeSnapshotsRequest{.deleted_snapshot = std::move(name)});
 }
 

@@ -41,6 +41,10 @@ Client::Client(Network& network, ClientOptions options)
 Task<Status> Client::discover_nodes(std::optional<Duration> timeout) {
   if (has_node_directory_) co_return Status();
   CO_RETURN_IF_ERROR(co_await fetch_node_directory(timeout));
+  // A revoked node cannot answer this. Earlier releases do not know the request.
+  if (Status status = co_await fetch_revocations(timeout);
+      !status && is_transient(status.error().code))
+    co_return status;
   if (!std::exchange(has_node_directory_, true)) scope_.spawn_task(refresh_node_directory());
   co_return Status();
 }
@@ -130,19 +134,24 @@ Task<bool> Client::confirm_acl_support() {
   co_return has_acl_support_;
 }
 
+Task<Status> Client::fetch_revocations(std::optional<Duration> timeout) {
+  CO_ASSIGN_OR_RETURN(
+      std::vector<Revocation> revocations,
+      co_await call(own_route_, ListRevocationsRequest{revocation_count_}, timeout));
+  if (revocations.size() > revocation_count_) {
+    revocation_count_ = revocations.size();
+    nodes_.refuse_revoked_nodes(std::move(revocations));
+  }
+  co_return Status();
+}
+
 Task<> Client::refresh_node_directory() {
-  size_t revocation_count = 0;
   while (true) {
-    auto revocations =
-        co_await call(own_route_, ListRevocationsRequest{revocation_count}, kRevocationTimeout);
-    if (revocations && revocations->size() > revocation_count) {
-      revocation_count = revocations->size();
-      nodes_.refuse_revoked_nodes(std::move(*revocations));
-    }
     co_await sleep_for(kMinimumRefreshInterval);
     co_await router_.wait_until_directory_is_due(add_jitter(kNodeDirectoryRefreshInterval));
-    // After a failure the known directory stays in use.
+    // After a failure the known directory and revocations stay in use.
     static_cast<void>(co_await fetch_node_directory(kNodeDirectoryRefreshInterval));
+    static_cast<void>(co_await fetch_revocations(kRevocationTimeout));
   }
 }
 

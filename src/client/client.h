@@ -13,6 +13,7 @@
 #include "client/routing/node_pool.h"
 #include "client/routing/request_router.h"
 #include "protocol/lease_operations.h"
+#include "protocol/snapshot_operations.h"
 #include "runtime/task_scope.h"
 #include "runtime/test_hooks.h"
 
@@ -95,6 +96,7 @@ class Client {
                             AttemptFunction attempt);
   Task<Status> fetch_node_directory(std::optional<Duration> timeout);
   Task<> fetch_features(std::optional<Duration> timeout);
+  Task<Status> fetch_revocations(std::optional<Duration> timeout);
   Task<> refresh_node_directory();
 
   ClientOptions options_;
@@ -106,6 +108,7 @@ class Client {
   FailoverState failover_;
   Route own_route_;
   bool has_node_directory_ = false;
+  size_t revocation_count_ = 0;
   // After an upgrade it becomes true with the next node directory, or the first ACL in a response.
   bool has_acl_support_ = false;
   uint32_t cluster_fingerprint_ = 0;
@@ -150,6 +153,10 @@ Task<Result<typename Request::Response>> Client::call(Route& route, Request requ
     }
     if constexpr (std::is_same_v<Request, CreateRequest>)
       router_.check_prediction(request, **final_reply);
+    if constexpr (std::is_same_v<Request, GetSnapshotEpochRequest>) {
+      if (has_acl_support_ && **final_reply != SnapshotEpoch())
+        capabilities_->record_snapshot_epoch(request.tag, **final_reply);
+    }
     if constexpr (std::is_same_v<Request, WriteRequest>) router_.record_write(request.inode);
     if constexpr (std::is_same_v<Request, RenameRequest>)
       router_.record_rename(request.source.directory);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "controller/capacity/capacity.h"
+#include "controller/former_replica_sets.h"
 #include "controller/health/disk_states.h"
 #include "controller/link_backfill.h"
 #include "controller/map_epoch.h"
@@ -156,6 +157,10 @@ Task<Status> Leader::change_map_and_rows(std::function<Status(ClusterMap&)> chan
     co_return Status();
   }
   map.version = map.version.get_next();
+  update_former_replica_sets(get_map(), map, [this](NodeId node) {
+    return node.value < nodes_.size() && nodes_[node.value].status ? &*nodes_[node.value].status
+                                                                   : nullptr;
+  });
   CO_RETURN_IF_ERROR(co_await leadership_->execute_step([&](storage::View& view) {
     view.put_row(kMapKey, map);
     store_rows(view);

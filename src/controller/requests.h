@@ -174,6 +174,9 @@ struct ChangeExportsRequest {
   CommandId command;
 };
 
+// The controller of every release answers this empty change with its confirmed version.
+[[nodiscard]] inline ChangeExportsRequest make_version_query() { return {}; }
+
 // From an administrator to the controller shard. From feature version 5.
 struct ChangeQuotasRequest {
   static constexpr MethodId kMethod{735};

@@ -102,6 +102,13 @@ class Gateway {
     return router_.get_map().feature_version;
   }
 
+  // SnapshotEpoch() matches every epoch.
+  [[nodiscard]] bool has_snapshot(SnapshotTag tag, SnapshotEpoch epoch) const {
+    const auto& snapshots = router_.get_map().snapshot_catalog.snapshots;
+    const auto snapshot = std::ranges::find(snapshots, tag, &SnapshotInfo::tag);
+    return snapshot != snapshots.end() && (epoch == SnapshotEpoch() || epoch == snapshot->epoch);
+  }
+
   // Front ends measure the requests of their clients here.
   ActivityMeter& get_meter() { return meter_; }
   // Front ends apply the exports with these two.

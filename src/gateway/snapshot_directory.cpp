@@ -95,7 +95,7 @@ Task<Status> NamespaceReader::check_snapshot_path(const Credentials& credentials
     if (access && inode != directory)
       access =
           check_access(credentials, get_permissions(*attributes), attributes->type, kAccessExecute);
-    if (get_live_inode(inode) == export_root) co_return access;
+    if (inode == export_root || get_live_inode(inode) == export_root) co_return access;
     inode = attributes->parent;
   }
   co_return make_error(ErrorCode::kNotFound);

@@ -166,8 +166,7 @@ class Compound {
   Status check_export_is_writable() const;
   // Checks the export and the permissions. `attributes` are of the current file or of its entry.
   Status check_access(const Attributes& attributes, uint8_t access_mask) const;
-  // Adds the present rules of OpenState::authorizing_roots, which only a handle without an export
-  // root has.
+  // Adds the present rules of OpenState::authorizing_roots, which omit the export of the handle.
   Task<Status> add_open_rights(const home::OpenState& open, gateway::Authorization& authorization);
 
   std::optional<SelectedFile> current_file;
@@ -219,7 +218,7 @@ class Compound {
   Task<Result<gateway::Authorization>> authorize_transfer(FileHandle handle,
                                                           std::span<const Operation> operations);
   // Returns the rights of the client's opens of `handle`.
-  Task<Result<gateway::Authorization>> authorize_opens(FileHandle handle, bool has_directory);
+  Task<Result<gateway::Authorization>> authorize_opens(FileHandle handle);
 
   LaneServices& services_;
   ExportViewCache::Peer& peer_;

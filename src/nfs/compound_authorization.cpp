@@ -56,10 +56,12 @@ Task<Result<SelectedFile>> Compound::resolve_handle(FileHandle handle) {
     co_return make_error(ErrorCode::kStaleInode);
   if (exports_->has_only_root_export()) {
     file.authorization = exports_->authorize_root(kRootInode);
+  } else if (is_snapshot_inode(handle.inode) && !is_snapshot_directory(handle.inode) &&
+             exports_->has_only_export(handle.export_root)) {
+    // Nothing moves inside a snapshot.
+    file.authorization = exports_->authorize_root(handle.export_root);
   } else if (handle.type == FileType::kDirectory) {
     CO_ASSIGN_OR_RETURN(file.authorization, co_await authorize_directory(handle));
-  } else if (is_snapshot_inode(handle.inode)) {
-    CO_ASSIGN_OR_RETURN(file.authorization, co_await authorize_former_root(handle.export_root));
   } else {
     CO_ASSIGN_OR_RETURN(file.authorization, co_await authorize_file(handle));
   }
@@ -82,9 +84,6 @@ Task<Result<Authorization>> Compound::search_exports(InodeId directory) {
 
 Task<Result<Authorization>> Compound::authorize_directory(FileHandle handle) {
   const std::optional<InodeId> root = handle.find_export_root();
-  // Nothing moves inside an exported snapshot.
-  if (root && is_snapshot_inode(*root) && exports_->find_rules(*root) != nullptr)
-    co_return exports_->authorize_root(*root);
   Result<Authorization> authorization = co_await search_exports(handle.inode);
   if (has_error(authorization, ErrorCode::kNotDirectory)) {
     if (!root) co_return Authorization();
@@ -119,13 +118,15 @@ Task<Result<Authorization>> Compound::authorize_file(FileHandle handle) {
   });
   if (!has_error(linked, ErrorCode::kStaleInode)) CO_RETURN_IF_ERROR(linked);
   Authorization authorization = linked.value_or(Authorization());
+  const bool refuses_change = goal.rights.allows_changes &&
+                              !authorization.has_rights({.allows_changes = true}) &&
+                              std::ranges::any_of(operations, is_mutation, get_opcode);
   // A link or a further open must not prolong what only an open allows.
-  if (goal.is_reached(authorization) || has_later_operation(Opcode::kLink) ||
+  if ((goal.is_reached(authorization) && !refuses_change) || has_later_operation(Opcode::kLink) ||
       (!authorization.is_empty() && std::ranges::any_of(operations, starts_content_access))) {
     co_return authorization;
   }
-  CO_ASSIGN_OR_RETURN(const Authorization opened,
-                      co_await authorize_opens(handle, linked.has_value()));
+  CO_ASSIGN_OR_RETURN(const Authorization opened, co_await authorize_opens(handle));
   authorization.add_grants(opened.get_grants());
   co_return authorization;
 }
@@ -150,35 +151,33 @@ Task<Result<Authorization>> Compound::authorize_transfer(FileHandle handle,
   co_return co_await authorize_former_root(*root);
 }
 
-Task<Result<Authorization>> Compound::authorize_opens(FileHandle handle, bool has_directory) {
-  if (!handle.find_export_root()) {
-    CO_ASSIGN_OR_RETURN(std::vector<home::OpenState> opens,
-                        co_await call_home(home::ListOpensRequest{get_client(), handle.inode}));
-    Authorization authorization;
-    for (home::OpenState& open : opens) {
-      if (!has_directory) {
-        for (const auto& grant : exports_->get_grants())
-          open.authorizing_roots.push_back(grant.root);
-      }
-      CO_RETURN_IF_ERROR(co_await add_open_rights(open, authorization));
+Task<Result<Authorization>> Compound::authorize_opens(FileHandle handle) {
+  const bool has_root = handle.find_export_root().has_value();
+  const bool has_feature_version_5 = get_map().feature_version >= kFeatureVersion5;
+  Authorization authorization;
+  if (has_root) {
+    home::HasOpenRequest request{get_client(), handle.inode, kNfsShareWrite};
+    if (has_feature_version_5) request.export_root = handle.export_root;
+    CO_ASSIGN_OR_RETURN(const bool is_writer, co_await call_home(request));
+    if (!is_writer) {
+      request.share_access = kNfsShareRead;
+      CO_ASSIGN_OR_RETURN(const bool is_reader, co_await call_home(request));
+      if (!is_reader) co_return authorization;
     }
-    co_return authorization;
-  }
-  home::HasOpenRequest request{get_client(), handle.inode};
-  if (get_map().feature_version >= kFeatureVersion5) request.export_root = handle.export_root;
-  for (const uint32_t access : {kNfsShareWrite, kNfsShareRead}) {
-    request.share_access = access;
-    CO_ASSIGN_OR_RETURN(const bool is_open, co_await call_home(request));
-    if (!is_open) continue;
-    CO_ASSIGN_OR_RETURN(Authorization opened, co_await authorize_former_root(handle.export_root));
-    // Nothing records which export contained a removed directory.
-    if (opened.is_empty() && !has_directory) opened.add_grants(exports_->get_grants());
+    CO_ASSIGN_OR_RETURN(authorization, co_await authorize_former_root(handle.export_root));
     ExportRules restrictions = kUnrestrictedRules;
-    restrictions.is_read_only = access == kNfsShareRead;
-    opened.restrict_grants(restrictions);
-    co_return opened;
+    restrictions.is_read_only = !is_writer;
+    authorization.restrict_grants(restrictions);
+    if (!is_writer || !has_feature_version_5 || authorization.has_rights({.allows_changes = true}))
+      co_return authorization;
   }
-  co_return Authorization();
+  CO_ASSIGN_OR_RETURN(const std::vector<home::OpenState> opens,
+                      co_await call_home(home::ListOpensRequest{get_client(), handle.inode}));
+  for (const home::OpenState& open : opens) {
+    if (!has_root || open.export_root == handle.export_root)
+      CO_RETURN_IF_ERROR(co_await add_open_rights(open, authorization));
+  }
+  co_return authorization;
 }
 
 Task<Status> Compound::add_open_rights(const home::OpenState& open, Authorization& authorization) {

@@ -37,7 +37,8 @@ SelectedFile Compound::make_child_file(InodeId inode, FileType type) const {
       child.handle.snapshot_epoch = snapshot->epoch;
   }
   if (type == FileType::kDirectory) {
-    if (const InodeId root = get_live_inode(inode); exports_->is_export_root(root)) {
+    const InodeId root = exports_->is_export_root(inode) ? inode : get_live_inode(inode);
+    if (exports_->is_export_root(root)) {
       child.handle.export_root = root;
       child.authorization = exports_->authorize_root(root);
     }

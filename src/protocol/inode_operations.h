@@ -49,7 +49,20 @@ struct SetAttributesRequest {
   // Instead of all other changes, and with the rights of a write. It changes no attribute.
   // Requires feature version 5.
   std::optional<LossMark> loss_mark;
+  // The token of any open of the file. It grants no right, but replaces the check that the file is
+  // in the client's export. Requires feature version 5.
+  std::optional<OpenToken> open_proof;
 };
+
+// For the requests with `open_proof`. A refused loss mark would let a rename publish the file.
+template <typename Request>
+bool needs_export_check([[maybe_unused]] const Request& request) {
+  if constexpr (std::is_same_v<Request, SetAttributesRequest>) {
+    return !request.token && !request.loss_mark;
+  } else {
+    return true;
+  }
+}
 
 [[nodiscard]] inline bool has_attribute_changes(const SetAttributesRequest& request) {
   return request.size || request.mode || request.user || request.group || request.access_time ||
@@ -82,6 +95,8 @@ struct GetExtendedAttributeRequest {
   InodeId inode;
   std::string name;
   RequestCapabilities capabilities;
+  // See SetAttributesRequest::open_proof.
+  std::optional<OpenToken> open_proof;
 
   [[nodiscard]] static size_t estimate_response_size() { return kMaximumInlineResponseSize; }
 };
@@ -93,6 +108,8 @@ struct ListExtendedAttributesRequest {
   Credentials credentials;
   InodeId inode;
   RequestCapabilities capabilities;
+  // See SetAttributesRequest::open_proof.
+  std::optional<OpenToken> open_proof;
 
   [[nodiscard]] static size_t estimate_response_size() { return kMaximumInlineResponseSize; }
 };
@@ -110,6 +127,8 @@ struct SetExtendedAttributeRequest {
   std::string value;
   ExtendedAttributeMode mode = ExtendedAttributeMode::kSet;
   RequestCapabilities capabilities;
+  // See SetAttributesRequest::open_proof.
+  std::optional<OpenToken> open_proof;
 };
 
 struct FileSystemUsage {

@@ -57,6 +57,9 @@ struct RequestCapabilities {
   std::array<Capability, 2> inodes;
   // Otherwise a node of release 0.4.0 clamps the response's times to the range of WallTime.
   bool accepts_wide_times = false;
+  // The SnapshotEpoch that the tag of the request's inode must still have, or 0 for any. Requires
+  // feature version 5.
+  uint64_t snapshot_epoch = 0;
 };
 
 // The identity of a mutation. A slot has one request outstanding, which is resent with the same

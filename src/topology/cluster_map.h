@@ -75,6 +75,12 @@ struct NodeInfo {
   friend bool operator==(const NodeInfo&, const NodeInfo&) = default;
 };
 
+[[nodiscard]] inline bool has_majority(const std::vector<NodeId>& replicas,
+                                       const std::set<NodeId>& nodes) {
+  return 2 * std::ranges::count_if(replicas, [&](NodeId node) { return nodes.contains(node); }) >
+         std::ssize(replicas);
+}
+
 struct ShardInfo {
   static constexpr size_t kMinimumEncodedFieldCount = 5;
 
@@ -90,11 +96,19 @@ struct ShardInfo {
   bool is_abandoned = false;
 
   [[nodiscard]] bool has_majority_in(const std::set<NodeId>& nodes) const {
-    return 2 * std::ranges::count_if(replicas, [&](NodeId node) { return nodes.contains(node); }) >
-           std::ssize(replicas);
+    return has_majority(replicas, nodes);
   }
 
   friend bool operator==(const ShardInfo&, const ShardInfo&) = default;
+};
+
+// The replicas that a shard had before `end_version`. A majority of them that has missed that
+// version can confirm an older map. See server::MapConfirmer.
+struct FormerReplicaSet {
+  MapVersion end_version;
+  std::vector<NodeId> replicas;
+
+  friend bool operator==(const FormerReplicaSet&, const FormerReplicaSet&) = default;
 };
 
 struct ClusterMap {
@@ -153,6 +167,8 @@ struct ClusterMap {
   // off, until `reelfs trash set`, because a trash makes writes to a full cluster wait for minutes.
   // Turn it on unless the cluster is often full. See journal/design/trash.md.
   Duration trash_retention{};
+  // Each stays until a majority of it has reported its end_version. From feature version 5.
+  std::vector<FormerReplicaSet> former_replica_sets;
 
   // Returns nullptr for an unknown shard.
   [[nodiscard]] const ShardInfo* find_shard(ShardId shard) const {

@@ -28,6 +28,10 @@ class ClusterTest : public SimulatedTest {
   void start_cluster(simulation::ClusterOptions options) {
     cluster_.emplace(simulator_, std::move(options));
     ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+    replace_client();
+  }
+  // Starts a client with a new session.
+  void replace_client() {
     client_.emplace(cluster_->start_client());
     auto session = run_client(client::Session::create_session(client_->client));
     ASSERT_TRUE(is_ok(session));

@@ -21,3 +21,6 @@ the servers, which costs a request. Such a mount also inspects the caller of eac
 fusermount 3.14 has no remount option. It could omit the flag, but then `access` would always call the directories of a read-only export writable,
 because it cannot recognize that call's last getattr. I did not try that. Copies that propagate during the mount, and bind mounts before Linux 5.12, keep their flag.
 `access` stays wrong after a change to read-only if the call is not decoded. A supplementary group 0 alone causes no refresh.
+
+**Later: supplementary group 0** (K59). Such a caller now causes the refresh too, when its groups are read. `RootSquashingAppliesToTheCachedFilesOfSupplementaryGroupZero` shows it.
+Its first version passed without the fix, because the kernel cache's check of the export also refreshes the flag every few seconds. It now mounts without that cache.

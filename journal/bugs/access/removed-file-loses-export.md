@@ -13,3 +13,7 @@ may use any export of the client, for changes only if it is open for writing.
 and to a file that no path reaches. An exact answer needs the ancestors at the time of the removal, and so a walk to the root for every `unlink` or `rmdir`.
 
 **Test.** `NfsExportChange.OpenFileKeepsItsPresentExportAfterItsDirectoryIsRemoved` was an expected failure.
+
+**Later: undone.** The independent test of access control (K48) read and wrote such a file after `export remove`, through an unrelated export. The fallback is deleted, so the file gives `ESTALE`, like any other handle of a removed export.
+That refuses the first symptom's descriptor again, but only after its own export and its last link are both gone. Limiting the fallback to exports inside the former one was rejected: the file can have been beside them.
+`RemovedFileDoesNotUseAnUnrelatedExport` failed with the fallback. The test above became `OpenFileOfARemovedExportNeedsALinkInAnotherOne`.

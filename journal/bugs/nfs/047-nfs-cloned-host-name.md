@@ -20,3 +20,5 @@ EXCHANGE_ID has only the host name (fs/nfs/nfs4proc.c:6442) and the boot time (:
 **A change of the home shard's leader** prolonged the wait, as a retest found: a mount took 112 s, where the first fix took 57 s. A new leader does not know the last renewal,
 and a shorter wait could end the locks of a running machine. A leader logged the idle time of an NFS client only after 35 s. It now does so from the moment at which another boot appears. A first attempt stopped at the client's next contact, and failed the test.
 That costs one commit per second during such a wait. The time of the election still adds to the 85 s. `NfsLockState.LeaderChangeDoesNotProlongTheWaitAfterAReboot` was an expected failure.
+
+An unrelated change of the message order then failed that test. Each change of leaders lost the begun tick of 1 s. While an idle time is preserved, the clock now has eight ticks, and commits, per second.

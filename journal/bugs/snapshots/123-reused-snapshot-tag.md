@@ -17,3 +17,6 @@ That costs one read per 100 ms and snapshot in use. `SnapshotEpochsTest` failed 
 `MountSnapshotTagTest.DescriptorDoesNotReadALaterSnapshot` reuses a tag on real mounts, and fails without the mount's two calls of `SnapshotEpochs`.
 
 **Limits.** Mounts of earlier releases do not ask. A single request that is delayed between the check and its execution for 1,022 snapshots is not covered.
+
+**Later: delayed requests** (K107). From feature version 5, a request carries the epoch that its client last saw for the tag, and each resend keeps it. The gateway refuses another epoch.
+`NodesOfADeletedSnapshotStayStaleWhenItsTagIsReused` failed at its new assertion without that. A gateway that is paused between its check and the shard for 1,022 snapshots is still not covered.

@@ -30,6 +30,7 @@ OpenFile::OpenFile(std::shared_ptr<OpenInode> inode, FileAuthority authority,
       opened_attributes_(std::move(attributes)),
       was_created_(was_created),
       losses_(inode_->get_session().get_lost_writes(), inode_->get_id(), is_writable()) {
+  inode_->set_open_token(authority_->token);
   if (options_.is_direct) return;
   read_cache_ = std::make_unique<ReadCache>(
       inode_->get_session().get_client().get_read_caches(),

@@ -61,6 +61,10 @@ class OpenInode final : public std::enable_shared_from_this<OpenInode>, public W
     return attribute_free_counter_ == attributes.change_counter;
   }
 
+  // That of the latest OpenFile.
+  [[nodiscard]] const std::optional<OpenToken>& get_open_token() const { return open_token_; }
+  void set_open_token(OpenToken token) { open_token_ = token; }
+
   void invalidate_content() { generation_ = generation_.get_next(); }
   [[nodiscard]] ContentGeneration get_generation() const { return generation_; }
 
@@ -96,6 +100,7 @@ class OpenInode final : public std::enable_shared_from_this<OpenInode>, public W
   // Set while try_flush_with_times starts its write.
   std::shared_ptr<TimeChange> next_time_change_;
   std::optional<decltype(Attributes::change_counter)> attribute_free_counter_;
+  std::optional<OpenToken> open_token_;
   InodeLocks locks_{*this};
   // Covers all writes since write_buffer_ was last empty.
   MarkRegistration buffered_mark_;

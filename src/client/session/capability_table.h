@@ -6,6 +6,7 @@
 
 #include "protocol/capabilities.h"
 #include "protocol/session_operations.h"
+#include "topology/snapshots.h"
 
 namespace reelfs::client {
 
@@ -28,6 +29,9 @@ class CapabilityTable {
   void record_capabilities(const CreateSessionResponse& response) {
     if (response.capability != Capability()) sessions_[response.session] = response.capability;
   }
+  void record_snapshot_epoch(SnapshotTag tag, SnapshotEpoch epoch) {
+    snapshot_epochs_[tag] = epoch;
+  }
   void forget_session(SessionId session) { sessions_.erase(session); }
 
   template <typename Request>
@@ -36,6 +40,7 @@ class CapabilityTable {
       if (!sessions_.empty())
         request.capabilities.session = find_session(find_request_session(request));
     }
+    if (!snapshot_epochs_.empty()) attach_snapshot_epoch(request);
     if (inodes_.empty()) return;
     visit_request_inodes(
         request, [this](InodeId inode, Capability& capability) { capability = find_inode(inode); });
@@ -54,9 +59,22 @@ class CapabilityTable {
   };
 
   void record_inode(const Attributes& attributes);
+  template <typename Request>
+  void attach_snapshot_epoch([[maybe_unused]] Request& request) const {
+    if constexpr (requires { request.read_request; }) {
+      attach_snapshot_epoch(request.read_request);
+    } else if constexpr (requires { request.capabilities; }) {
+      visit_request_inodes(request, [&](InodeId inode, Capability /*capability*/) {
+        const auto epoch = snapshot_epochs_.find(get_snapshot_tag(inode));
+        if (epoch != snapshot_epochs_.end())
+          request.capabilities.snapshot_epoch = epoch->second.value;
+      });
+    }
+  }
 
   absl::flat_hash_map<SessionId, Capability> sessions_;
   absl::flat_hash_map<InodeId, InodeEntry> inodes_;
+  absl::flat_hash_map<SnapshotTag, SnapshotEpoch> snapshot_epochs_;
   InodeLister list_used_inodes_;
   size_t generation_size_ = 0;
   size_t insertion_count_ = 0;

@@ -248,6 +248,16 @@ void Session::add_open_hints(OpenRequest& request, OpenHints hints) const {
   request.earlier_token = hints.earlier_token;
 }
 
+Task<std::optional<OpenToken>> Session::find_open_proof(InodeId inode) {
+  const std::shared_ptr<OpenInode> held = find_open_inode(inode);
+  if (!held || !held->get_open_token() ||
+      client_.get_capabilities().find_inode(inode) == Capability()) {
+    co_return std::nullopt;
+  }
+  // The upgrade to feature version 5 may have ended since the last query.
+  co_return co_await client_.confirm_acl_support() ? held->get_open_token() : std::nullopt;
+}
+
 Task<Result<std::unique_ptr<OpenFile>>> Session::open_entry(Credentials credentials,
                                                             EntryName entry, OpenOptions options) {
   while (true) {

@@ -177,6 +177,8 @@ class Session {
 
   // Flushes the inodes that were written at or after `time`, and returns them.
   Task<std::vector<std::shared_ptr<OpenInode>>> flush_writes_since(TimePoint time);
+  // Returns SetAttributesRequest::open_proof, if this session has the file open below an export.
+  Task<std::optional<OpenToken>> find_open_proof(InodeId inode);
   void mark_ended();
   Task<> send_keep_alives(Duration interval);
   std::shared_ptr<OpenInode> hold_inode(InodeId inode);
@@ -209,6 +211,9 @@ template <typename Request>
 Task<Result<typename Request::Response>> Session::call(Request request) {
   std::optional<SlotTable::Lease> slot;
   std::optional<CancelledMutations::Guard> guard;
+  if constexpr (requires { request.open_proof; }) {
+    if (needs_export_check(request)) request.open_proof = co_await find_open_proof(request.inode);
+  }
   if constexpr (Mutation<Request>) {
     if (!cancelled_mutations_.is_empty()) {
       co_await cancelled_mutations_.wait_for_fences(MutationTargets::collect_from(request));

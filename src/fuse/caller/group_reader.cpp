@@ -22,8 +22,8 @@ Task<Result<std::vector<GroupId>>> resolve_user_groups(gateway::GroupResolver& n
                                                        UserId user) {
   const TimePoint deadline = get_loop().get_time() + kNameServiceTimeout;
   while (true) {
-    const auto groups = co_await name_service.resolve_groups(user);
-    if (groups) co_return groups->value_or(std::vector<GroupId>());
+    auto groups = co_await name_service.resolve_groups(user);
+    if (groups) co_return groups;
     if (get_loop().get_time() >= deadline) break;
     co_await sleep_for(kNameServiceRetryInterval);
   }

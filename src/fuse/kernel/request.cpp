@@ -105,6 +105,12 @@ Task<Status> Request::load_groups() {
     }
   }
   CO_ASSIGN_OR_RETURN(groups_, std::move(groups));
+  // serve_request does this for a primary id of 0.
+  const Credentials caller = get_primary_credentials();
+  if (caller.user != kRootUser && caller.group != GroupId(0) &&
+      std::ranges::count(*groups_, GroupId(0)) > 0) {
+    co_return co_await session_->refresh_root_squashing();
+  }
   co_return Status();
 }
 

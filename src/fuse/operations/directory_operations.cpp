@@ -140,18 +140,21 @@ Task<Status> check_listing_access(Request& request, KernelNodeId node, Credentia
   co_return co_await session.check_access(std::move(credentials), inode, kAccessRead);
 }
 
+Task<Status> check_open_access(Request& request, KernelNodeId node, Credentials credentials) {
+  if (credentials.user == kRootUser && !request.get_session()->squashes_root()) co_return Status();
+  const Status access = co_await check_listing_access(request, node, std::move(credentials));
+  const bool is_removed = has_error(access, ErrorCode::kStaleInode) &&
+                          (co_await is_directory_removed(request, node)).value_or(false);
+  co_return is_removed ? Status() : access;
+}
+
 // No entries are fetched yet: programs open a directory, change it, and then list that descriptor.
 Task<Status> serve_open_directory(Request& request, KernelNodeId node, fuse_file_info file) {
   MountState& state = request.get_state();
   const std::shared_ptr<client::Session>& session = request.get_session();
   const InodeId inode = request.get_inode(node);
   Credentials credentials = request.read_credentials();
-  if (credentials.user != kRootUser || session->squashes_root()) {
-    const Status access = co_await check_listing_access(request, node, credentials);
-    const bool is_removed = has_error(access, ErrorCode::kStaleInode) &&
-                            (co_await is_directory_removed(request, node)).value_or(false);
-    if (!is_removed) CO_RETURN_IF_ERROR(access);
-  }
+  CO_RETURN_IF_ERROR(co_await check_open_access(request, node, credentials));
   const HandleId id = state.directories.add_handle(
       {session,
        {*session, std::move(credentials), inode, /*with_attributes=*/false,
@@ -168,6 +171,11 @@ Task<Status> serve_open_directory(Request& request, KernelNodeId node, fuse_file
 Task<Status> serve_read_directory(Request& request, KernelNodeId node, HandleId id, size_t capacity,
                                   off_t offset) {
   DirectoryHandle& handle = request.get_state().directories.get_handle(id);
+  // Like an open file, it keeps its rights only as long as its session.
+  if (handle.session != request.get_session()) {
+    CO_RETURN_IF_ERROR(co_await request.load_groups());
+    CO_RETURN_IF_ERROR(co_await check_open_access(request, node, request.read_credentials()));
+  }
   handle.session = request.get_session();
   handle.reader.set_session(*handle.session);
   if (offset == 0) CO_RETURN_IF_ERROR(co_await check_directory_is_exported(request, node));

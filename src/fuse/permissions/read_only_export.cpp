@@ -1,5 +1,6 @@
 #include "fuse/permissions/read_only_export.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
@@ -7,10 +8,23 @@
 
 #include <system_error>
 
+#include "fuse/mount_point.h"
+
 namespace reelfs::fuse {
 namespace {
 
 constexpr Duration kExportPollInterval = 5s;
+
+// True if the mount has its own flag "ro" again, after clear_read_only_mount_flag has removed it.
+bool was_remounted_read_only(const std::string& mount_point, dev_t device) {
+  constexpr size_t kMountOptionsIndex = 5;
+  mount_attr no_change{};
+  if (mount_setattr(AT_FDCWD, mount_point.c_str(), 0, &no_change, sizeof(no_change)) != 0)
+    return false;
+  const std::vector<std::string> fields =
+      absl::StrSplit(find_mount_table_line(device).value_or(""), ' ');
+  return fields.size() <= kMountOptionsIndex || fields[kMountOptionsIndex].starts_with("ro");
+}
 
 // Returns 0 or an errno.
 int remount_writable(const std::string& mount_point, dev_t device) {
@@ -19,6 +33,7 @@ int remount_writable(const std::string& mount_point, dev_t device) {
       MS_NOSUID | MS_NODEV | MS_NOEXEC | MS_NOATIME | MS_SYNCHRONOUS;
   constexpr uint64_t kStatvfsNoSymlinkFollow = 0x2000;
   if (find_device_number(AT_FDCWD, mount_point) != device) return EXDEV;
+  if (was_remounted_read_only(mount_point, device)) return EROFS;
   struct statvfs usage = {};
   if (statvfs(mount_point.c_str(), &usage) != 0) return errno;
   const uint64_t flags = MS_REMOUNT | (usage.f_flag & kRetainedFlags) |

@@ -9,7 +9,7 @@ namespace reelfs::fuse {
 // without root or before Linux 5.12.
 void clear_read_only_mount_flag(const std::string& mount_point);
 
-// Removes that flag when the export has become writable.
+// Removes that flag when the export has become writable, unless a remount has repeated it.
 Task<> remount_when_export_is_writable(MountState& state);
 
 }  // namespace reelfs::fuse

@@ -15,8 +15,8 @@ void LinkSet::transfer_state(auto& archive) {
 namespace client {
 
 void CapabilityTable::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive, (inodes_, insertion_count_), sessions_, list_used_inodes_,
-                          generation_size_);
+  REELFS_TRANSFER_MEMBERS(archive, (inodes_, insertion_count_), sessions_, snapshot_epochs_,
+                          list_used_inodes_, generation_size_);
 }
 
 void SlotTable::transfer_state(auto& archive) {

@@ -9,6 +9,15 @@ constexpr size_t kMaximumRememberedParentCount = 1 << 16;
 constexpr size_t kMaximumConcurrentParentReadCount = 32;
 constexpr int kAncestorSearchAttemptCount = 8;
 
+// The selection of a directory in one snapshot precedes that of the live directory.
+std::optional<InodeId> find_selected_inode(InodeId directory,
+                                           const AncestorFinder::Predicate& is_selected) {
+  if (is_selected(directory)) return directory;
+  if (is_snapshot_inode(directory) && is_selected(get_live_inode(directory)))
+    return get_live_inode(directory);
+  return std::nullopt;
+}
+
 }  // namespace
 
 // Pointers that were read at different instants can form a path that never existed, so a search
@@ -31,7 +40,8 @@ Task<Result<std::optional<InodeId>>> AncestorFinder::find_ancestor(InodeId direc
 Task<Result<std::optional<InodeId>>> AncestorFinder::follow_parents(InodeId directory,
                                                                     const Predicate& is_selected,
                                                                     ParentMap& path) {
-  while (!is_selected(get_live_inode(directory))) {
+  while (true) {
+    if (const auto selected = find_selected_inode(directory, is_selected)) co_return selected;
     if (get_live_inode(directory) == kRootInode) co_return std::nullopt;
     const std::vector<InodeId> predicted = predict_path(directory, is_selected);
     std::vector<Task<Result<Attributes>>> reads;
@@ -52,7 +62,6 @@ Task<Result<std::optional<InodeId>>> AncestorFinder::follow_parents(InodeId dire
       directory = attributes->parent;
     }
   }
-  co_return get_live_inode(directory);
 }
 
 std::vector<InodeId> AncestorFinder::predict_path(InodeId directory,
@@ -61,9 +70,9 @@ std::vector<InodeId> AncestorFinder::predict_path(InodeId directory,
   while (path.size() < kMaximumConcurrentParentReadCount) {
     const auto pointer = last_parents_.find(path.back());
     if (pointer == last_parents_.end()) break;
-    const InodeId live_parent = get_live_inode(pointer->second);
-    if (live_parent == kRootInode || is_selected(live_parent)) break;
-    path.push_back(pointer->second);
+    const InodeId parent = pointer->second;
+    if (get_live_inode(parent) == kRootInode || find_selected_inode(parent, is_selected)) break;
+    path.push_back(parent);
   }
   return path;
 }

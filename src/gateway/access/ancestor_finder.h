@@ -13,7 +13,7 @@ namespace reelfs::gateway {
 // path again, and the remembered pointers let it do so in one round trip.
 class AncestorFinder {
  public:
-  // The argument is a live inode.
+  // A directory of a snapshot is passed with its tag, and then as the live inode.
   using Predicate = std::function<bool(InodeId)>;
   using ParentMap = absl::flat_hash_map<InodeId, InodeId>;
 

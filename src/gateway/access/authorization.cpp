@@ -74,10 +74,6 @@ ExportRights ExportSet::limit_rights(ExportRights rights) const {
           rights.allows_root && available_rights_.allows_root};
 }
 
-bool ExportSet::has_only_root_export() const {
-  return grants_.size() == 1 && grants_.front().root == kRootInode && refused_roots_.empty();
-}
-
 ExportRootList ExportSet::list_roots() const {
   ExportRootList roots(refused_roots_.begin(), refused_roots_.end());
   for (const ExportGrant& grant : grants_) roots.push_back(grant.root);

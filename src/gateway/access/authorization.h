@@ -26,7 +26,7 @@ struct ExportRights {
   bool allows_root = false;
 };
 
-// A user's supplementary groups according to the node's name service. Absent for an unknown user.
+// A user's supplementary groups according to the node's name service. Absent for a native client.
 struct ResolvedGroups {
   std::optional<std::vector<GroupId>> groups;
   // Those of the user that it becomes where root is squashed.
@@ -82,7 +82,11 @@ class ExportSet {
   // Returns those of `rights` that some export has.
   [[nodiscard]] ExportRights limit_rights(ExportRights rights) const;
   // True if the only export is that of the whole file system.
-  [[nodiscard]] bool has_only_root_export() const;
+  [[nodiscard]] bool has_only_root_export() const { return has_only_export(kRootInode); }
+  // True if the only export is that of `root`.
+  [[nodiscard]] bool has_only_export(InodeId root) const {
+    return grants_.size() == 1 && grants_.front().root == root && refused_roots_.empty();
+  }
   // Includes the refused roots.
   [[nodiscard]] ExportRootList list_roots() const;
   // True also for a refused root.

@@ -15,7 +15,6 @@ constexpr int kLinkSearchAttemptCount = 8;
 Task<Result<Authorization>> Authorizer::authorize_directory(
     const ExportSet& exports, InodeId directory, std::optional<TimePoint> earliest_confirmation) {
   if (exports.has_only_root_export()) co_return exports.authorize_root(kRootInode);
-  // The search compares live inodes, so it would miss an exported snapshot.
   if (exports.is_export_root(directory)) co_return exports.authorize_root(directory);
   if (cache_.is_recent_non_directory(directory)) co_return make_error(ErrorCode::kNotDirectory);
   std::shared_ptr<ExportCache::Table> table;
@@ -81,8 +80,11 @@ Task<Result<Authorization>> Authorizer::authorize_file(const ExportSet& exports,
 bool Authorizer::is_admitted_by_token(const OpenRequest& request) const {
   const std::optional<OpenToken>& token = request.earlier_token;
   return token && token->session == request.session &&
-         (request.access_mask & ~token->access_mask) == 0 &&
-         verify_open_token(router_.get_map(), request.inode, token).has_value();
+         (request.access_mask & ~token->access_mask) == 0 && is_open_proven(request.inode, token);
+}
+
+bool Authorizer::is_open_proven(InodeId inode, const std::optional<OpenToken>& proof) const {
+  return proof && verify_open_token(router_.get_map(), inode, proof).has_value();
 }
 
 Task<Status> Authorizer::record_refusal(metadata::RefuseRequest refusal) {
@@ -94,12 +96,20 @@ Task<Status> Authorizer::record_refusal(metadata::RefuseRequest refusal) {
 
 Task<Result<metadata::LinkPage>> Authorizer::read_links(InodeId inode, LinkId first_link) {
   const ShardId shard = get_home_shard(inode);
-  if (router_.get_map().feature_version >= kFeatureVersion4)
-    co_return co_await router_.call_leader(shard, metadata::ReadLinksRequest{inode, first_link});
-  CO_ASSIGN_OR_RETURN(
-      const InodeId directory,
-      co_await router_.call_leader(shard, metadata::ReadLinkDirectoryRequest{inode}));
-  co_return metadata::LinkPage{std::vector(1, directory)};
+  metadata::LinkPage page;
+  if (router_.get_map().feature_version >= kFeatureVersion4) {
+    CO_ASSIGN_OR_RETURN(
+        page, co_await router_.call_leader(shard, metadata::ReadLinksRequest{inode, first_link}));
+  } else {
+    CO_ASSIGN_OR_RETURN(
+        const InodeId directory,
+        co_await router_.call_leader(shard, metadata::ReadLinkDirectoryRequest{inode}));
+    page.directories = {directory};
+  }
+  for (InodeId& directory : page.directories) {
+    if (directory != InodeId()) directory = assign_snapshot_tag(directory, get_snapshot_tag(inode));
+  }
+  co_return page;
 }
 
 // After an error, the search of all links decides.

@@ -43,13 +43,17 @@ class Authorizer {
   Task<Result<Authorization>> authorize_directory(const ExportSet& exports, InodeId directory,
                                                   std::optional<TimePoint> earliest_confirmation);
 
-  // Returns the exports around the links of the live `inode`, or as many as `goal` needs.
-  // Fails with kStaleInode if `inode` is reclaimed, or the directory of its last link was removed.
+  // Returns the exports around the links of `inode`, in the live tree or in the snapshot to which
+  // it refers, or as many as `goal` needs. Fails with kStaleInode if `inode` is reclaimed, or the
+  // directory of its last link was removed.
   Task<Result<Authorization>> authorize_file(const ExportSet& exports, InodeId inode,
                                              LinkSearchGoal goal, TimePoint earliest_confirmation);
 
   // True if OpenRequest::earlier_token is valid, and has the requested rights.
   [[nodiscard]] bool is_admitted_by_token(const OpenRequest& request) const;
+
+  // True if `proof` is a valid token of `inode`. See SetAttributesRequest::open_proof.
+  [[nodiscard]] bool is_open_proven(InodeId inode, const std::optional<OpenToken>& proof) const;
 
   // A front end refuses a mutation only through this, because an export may have allowed another
   // copy of it. Succeeds if that copy has succeeded, whose reply the mutation then replays.

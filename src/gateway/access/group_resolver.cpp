@@ -15,6 +15,10 @@ constexpr Duration kGroupLookupTimeout = 1s;
 constexpr size_t kMaximumCachedUserCount = 65536;
 constexpr size_t kUserRecordSize = size_t{64} << 10;
 
+bool is_recent(std::optional<TimePoint> time, Duration maximum_age) {
+  return time && get_loop().get_time() - *time < maximum_age;
+}
+
 }  // namespace
 
 Result<std::vector<GroupId>> look_up_system_groups(UserId user) {
@@ -36,10 +40,7 @@ Result<std::vector<GroupId>> look_up_system_groups(UserId user) {
   return std::vector<GroupId>(groups.begin(), groups.end());
 }
 
-Task<Result<std::optional<std::vector<GroupId>>>> GroupResolver::resolve_groups(UserId user) {
-  const auto is_recent = [](std::optional<TimePoint> time, Duration maximum_age) {
-    return time && get_loop().get_time() - *time < maximum_age;
-  };
+Task<Result<std::vector<GroupId>>> GroupResolver::resolve_groups(UserId user) {
   if (users_.size() >= kMaximumCachedUserCount && !users_.contains(user)) {
     absl::erase_if(users_, [](const auto& entry) { return !entry.second.completion; });
     if (users_.size() >= kMaximumCachedUserCount) co_return make_error(ErrorCode::kUnavailable);
@@ -62,20 +63,23 @@ Task<Result<std::optional<std::vector<GroupId>>>> GroupResolver::resolve_groups(
 }
 
 Task<Result<ResolvedGroups>> GroupResolver::resolve_caller(UserId user) {
-  CO_ASSIGN_OR_RETURN(const auto groups, co_await resolve_groups(user));
-  ResolvedGroups resolved{groups, groups};
+  CO_ASSIGN_OR_RETURN(const std::vector<GroupId> groups, co_await resolve_groups(user));
+  std::vector<GroupId> squashed_groups = groups;
   if (user == kRootUser) {
-    CO_ASSIGN_OR_RETURN(resolved.squashed_groups, co_await resolve_groups(UserId(kAnonymousId)));
+    CO_ASSIGN_OR_RETURN(squashed_groups, co_await resolve_groups(UserId(kAnonymousId)));
   }
-  co_return resolved;
+  co_return ResolvedGroups{groups, squashed_groups};
 }
 
 Task<> GroupResolver::refresh_user(UserId user) {
   Result<std::vector<GroupId>> groups =
       co_await run_blocking(pool_, [lookup = lookup_, user] { return lookup(user); });
   CachedUser& cached = users_.at(user);
-  if (groups || has_error(groups, ErrorCode::kNotFound)) {
-    cached.groups = groups ? std::optional(std::move(*groups)) : std::nullopt;
+  // glibc returns only the status of the last service, so an outage can look like an unknown user.
+  const bool keeps_groups =
+      !cached.groups.empty() && is_recent(cached.answer_time, kMaximumGroupAge);
+  if (groups || (has_error(groups, ErrorCode::kNotFound) && !keeps_groups)) {
+    cached.groups = std::move(groups).value_or(std::vector<GroupId>());
     cached.answer_time = get_loop().get_time();
   }
   std::exchange(cached.completion, {}).value().set_value(true);

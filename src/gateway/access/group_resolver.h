@@ -25,15 +25,15 @@ class GroupResolver {
  public:
   GroupResolver(WorkerPool& pool, GroupLookup lookup) : pool_(pool), lookup_(std::move(lookup)) {}
 
-  // Returns nothing for an unknown user. Fails with kUnavailable if the name service neither
+  // Returns no groups for an unknown user. Fails with kUnavailable if the name service neither
   // answers nor has answered recently.
-  Task<Result<std::optional<std::vector<GroupId>>>> resolve_groups(UserId user);
+  Task<Result<std::vector<GroupId>>> resolve_groups(UserId user);
   // The same for every identity that an export can give to `user`.
   Task<Result<ResolvedGroups>> resolve_caller(UserId user);
 
  private:
   struct CachedUser {
-    std::optional<std::vector<GroupId>> groups;
+    std::vector<GroupId> groups;
     std::optional<TimePoint> answer_time;
     std::optional<TimePoint> lookup_time;
     // Set while a lookup runs.

@@ -122,9 +122,12 @@ TimePoint find_earliest_confirmation(Authorizer& authorizer, rpc::CallContext ca
   return authorizer.get_cache().use_recent_confirmation(call.clock_agreement_time);
 }
 
+enum class InodeKind : uint8_t { kDirectory, kFile, kUnknown };
+
 // The shard answers for a removed inode. A snapshot is checked when it is entered.
 Task<Status> check_inode_is_exported(Authorizer& authorizer, const ClientAccess& access,
-                                     InodeId inode, bool is_file, rpc::CallContext call) {
+                                     InodeId inode, InodeKind kind, rpc::CallContext call) {
+  const bool is_file = kind == InodeKind::kFile;
   if (is_snapshot_inode(inode) && (is_file || !is_snapshot_directory(inode))) co_return Status();
   const ExportSet& exports = access.get_exports();
   const TimePoint earliest_confirmation = find_earliest_confirmation(authorizer, call);
@@ -133,8 +136,10 @@ Task<Status> check_inode_is_exported(Authorizer& authorizer, const ClientAccess&
                                           earliest_confirmation)
               : authorizer.authorize_directory(exports, inode, earliest_confirmation);
   const Result<Authorization> authorization = co_await search;
-  if (has_error(authorization, is_file ? ErrorCode::kStaleInode : ErrorCode::kNotDirectory))
-    co_return Status();
+  if (has_error(authorization, is_file ? ErrorCode::kStaleInode : ErrorCode::kNotDirectory)) {
+    if (kind != InodeKind::kUnknown) co_return Status();
+    co_return co_await check_inode_is_exported(authorizer, access, inode, InodeKind::kFile, call);
+  }
   CO_RETURN_IF_ERROR(authorization);
   if (!authorization->is_empty()) co_return Status();
   co_return make_error(ErrorCode::kStaleInode, "inode {} has left the export", inode);
@@ -162,7 +167,7 @@ Task<Result<OpenResponse>> open_exported_file(Gateway& gateway, OpenRequest requ
                                              *found_entry);
   }
   CO_RETURN_IF_ERROR(
-      co_await check_inode_is_exported(authorizer, access, inode, /*is_file=*/true, call));
+      co_await check_inode_is_exported(authorizer, access, inode, InodeKind::kFile, call));
   co_return response;
 }
 
@@ -322,8 +327,7 @@ concept FileRequest = std::is_same_v<Request, LinkRequest> || requires(Request r
 };
 
 // Returns the field with the file whose links must be in the export. An open token keeps its
-// rights. The requests for the attributes and locks of an open file have none, so they need only
-// the capability.
+// rights. The requests for the locks of an open file have none, so they need only the capability.
 template <typename Request>
 const InodeId* find_unopened_file([[maybe_unused]] const Request& request) {
   if constexpr (std::is_same_v<Request, SetAttributesRequest>) {
@@ -343,16 +347,58 @@ Task<Status> check_inodes_are_exported(Gateway& gateway, const Request& request,
   if constexpr (requires { request.token; }) {
     if (request.token) co_return Status();
   }
-  // With each inode, whether it is checked as a file.
-  std::set<std::pair<InodeId, bool>> inodes;
+  InodeKind other_kind = InodeKind::kDirectory;
+  if constexpr (requires { request.open_proof; }) {
+    if (gateway.get_authorizer().is_open_proven(request.inode, request.open_proof) &&
+        find_unopened_file(request) == nullptr) {
+      co_return Status();
+    }
+    // An open descriptor keeps its rights, also where the client cannot prove the open.
+    if (gateway.get_feature_version() >= kFeatureVersion5 && !call.is_from_previous_release() &&
+        needs_export_check(request)) {
+      other_kind = InodeKind::kUnknown;
+    }
+  }
+  std::set<std::pair<InodeId, InodeKind>> inodes;
   visit_request_inodes(request, [&](const InodeId& inode, Capability /*capability*/) {
-    inodes.emplace(inode, &inode == find_unopened_file(request));
+    inodes.emplace(inode, &inode == find_unopened_file(request) ? InodeKind::kFile : other_kind);
   });
-  for (const auto& [inode, is_file] : inodes) {
+  for (const auto& [inode, kind] : inodes) {
     CO_RETURN_IF_ERROR(
-        co_await check_inode_is_exported(gateway.get_authorizer(), access, inode, is_file, call));
+        co_await check_inode_is_exported(gateway.get_authorizer(), access, inode, kind, call));
   }
   co_return Status();
+}
+
+struct SnapshotReference {
+  SnapshotTag tag;
+  SnapshotEpoch epoch;
+};
+
+// The shard of a snapshot's inode can have an older map than this node.
+template <typename Response>
+Task<Result<Response>> execute_if_snapshot_exists(Gateway& gateway, SnapshotReference snapshot,
+                                                  Task<Result<Response>> task) {
+  CO_RETURN_IF_ERROR(co_await gateway.get_map_lease().confirm_map());
+  if (!gateway.has_snapshot(snapshot.tag, snapshot.epoch))
+    co_return make_error(ErrorCode::kStaleInode);
+  co_return co_await task;
+}
+
+// Returns a snapshot that `request` reads, and that this node's map lacks.
+template <typename Request>
+std::optional<SnapshotReference> find_unknown_snapshot([[maybe_unused]] const Gateway& gateway,
+                                                       [[maybe_unused]] const Request& request) {
+  std::optional<SnapshotReference> unknown;
+  if constexpr (!Mutation<Request> && requires { request.capabilities; }) {
+    visit_request_inodes(request, [&](InodeId inode, Capability /*capability*/) {
+      if (!is_snapshot_inode(inode) || is_snapshot_directory(inode)) return;
+      const SnapshotReference snapshot{get_snapshot_tag(inode),
+                                       SnapshotEpoch(request.capabilities.snapshot_epoch)};
+      if (!gateway.has_snapshot(snapshot.tag, snapshot.epoch)) unknown = snapshot;
+    });
+  }
+  return unknown;
 }
 
 // `access` is null for an administrator or a node.
@@ -370,8 +416,11 @@ Task<Result<Response>> execute_admitted_request(Gateway& gateway, Request&& requ
   ActivityMeter& meter = gateway.get_meter();
   if constexpr (!kManagesLeases)
     meter.count_request(get_operation(request), call.identity->name, *call.peer_address);
+  const auto unknown_snapshot = find_unknown_snapshot(gateway, get_operation(request));
   Task<Result<Response>> task =
       start_request(gateway, std::forward<Request>(request), access, call);
+  if (unknown_snapshot)
+    task = execute_if_snapshot_exists(gateway, *unknown_snapshot, std::move(task));
   if constexpr (!kManagesLeases) task = meter.measure_call(Operation::kMethod, std::move(task));
   if (access == nullptr || (!kCreatesSession && !access->is_confined())) return task;
   return convert_response(*access, std::move(task));
@@ -443,12 +492,19 @@ Task<Result<Response>> confirm_map_and_execute(const ShardRouter& router, Gatewa
   co_return co_await admit_and_execute(router, gateway, std::move(request), call);
 }
 
-// Without an export only the revocations matter, which the node may have missed before its start.
+// These read and change nothing in the file system. The home shard ends a revoked client's session.
+template <typename Request>
+concept MaintenanceRequest =
+    std::is_same_v<Request, KeepAliveRequest> || std::is_same_v<Request, CloseSessionRequest> ||
+    std::is_same_v<Request, RenewLeaseRequest> || std::is_same_v<Request, ReleaseLeaseRequest> ||
+    std::is_same_v<Request, AcknowledgeRecallsRequest>;
+
 template <typename Request, typename Response = typename Request::Response>
 Task<Result<Response>> serve_request(const ShardRouter& router, Gateway& gateway, Request&& request,
                                      rpc::CallContext call) {
   MapLease& lease = gateway.get_map_lease();
-  if (call.identity->export_path.empty() ? lease.was_confirmed() : lease.check_validity())
+  const bool needs_lease = !MaintenanceRequest<Request> || !call.identity->export_path.empty();
+  if (needs_lease ? lease.check_validity() : lease.was_confirmed())
     return admit_and_execute(router, gateway, std::forward<Request>(request), call);
   return confirm_map_and_execute(router, gateway, std::forward<Request>(request), call);
 }

@@ -44,10 +44,12 @@ Status check_search_access(const Credentials& credentials, const ObservedEntry& 
 
 Status check_insertion(const Planner& planner, const Credentials& credentials,
                        const ObservedEntry& entry) {
-  // A stored entry of this name hides the snapshots. Root may add one, in order to restore it.
-  if (entry.name.name == kSnapshotDirectoryName && credentials.user != kRootUser &&
-      !planner.get_leader().get_router().get_map().snapshot_catalog.snapshots.empty()) {
-    return make_error(ErrorCode::kAlreadyExists);
+  // A stored entry of this name hides the present and all later snapshots. Root may add one, in
+  // order to restore it.
+  if (entry.name.name == kSnapshotDirectoryName && credentials.user != kRootUser) {
+    const SnapshotCatalog& catalog = planner.get_leader().get_router().get_map().snapshot_catalog;
+    return make_error(catalog.snapshots.empty() ? ErrorCode::kNotPermitted
+                                                : ErrorCode::kAlreadyExists);
   }
   RETURN_IF_ERROR(check_write_access(credentials, entry));
   if (entry.state.is_bucket_full) {

@@ -336,7 +336,13 @@ void SessionRegistry::advance_settled_round() {
 // slow.
 Task<Status> SessionRegistry::wait_for_served_tick() {
   storage::Leadership& leadership = leader_.get_leadership();
-  const Duration tick_interval = leader_.get_options().sessions.tick_interval;
+  // A change of leaders loses the begun tick, and a rebooted machine waits for a preserved time.
+  constexpr int kPreservingTickDivisor = 8;
+  const bool is_preserving = std::ranges::any_of(sessions_, [this](const auto& entry) {
+    return expiry_clock_ < entry.second.preservation_end_time;
+  });
+  const Duration tick_interval =
+      leader_.get_options().sessions.tick_interval / (is_preserving ? kPreservingTickDivisor : 1);
   while (true) {
     co_await sleep_for(tick_interval);
     CO_RETURN_IF_ERROR(co_await leadership.execute_step([](storage::View&) { return Status(); }));
@@ -346,18 +352,18 @@ Task<Status> SessionRegistry::wait_for_served_tick() {
       watermark_ = leadership.get_step_watermark();
       watermark_age_ = {};
     }
-    if (watermark_age_ <= kMaximumStepDelay && !leadership.is_unreachable_for_calls())
+    if (watermark_age_ <= kMaximumStepDelay && !leadership.is_unreachable_for_calls()) {
+      expiry_clock_ += tick_interval;
       co_return Status();
+    }
     record_coverage("session.expiry_clock_stopped");
   }
 }
 
 Task<Status> SessionRegistry::run_expiry() {
-  const Options& options = leader_.get_options().sessions;
   while (true) {
     while (sessions_.empty()) co_await first_session_waiter_.wait();
     CO_RETURN_IF_ERROR(co_await wait_for_served_tick());
-    expiry_clock_ += options.tick_interval;
     advance_settled_round();
     std::vector<SessionId> timed_out;
     for (const auto& [id, session] : sessions_) {

@@ -321,10 +321,15 @@ class OpenExecution {
       home::AddOpenRequest request{id, found->inode,
                                    hash_state_owner(compound_.get_map(), operation_.owner), mode_};
       request.export_root = export_root;
-      if (export_root == kAnyExportRoot && !compound_.current_file->authorization.is_empty()) {
+      if (const auto& authorization = compound_.current_file->authorization;
+          !authorization.is_empty()) {
         const bool is_change = (mode_.access & kNfsShareWrite) != 0;
-        request.authorizing_root =
-            compound_.current_file->authorization.select_grant(is_change).root;
+        const InodeId root = authorization.select_grant(is_change).root;
+        // The file's directory can have left the export of its handle.
+        if (export_root == kAnyExportRoot ||
+            (is_change && root != export_root && has_feature_version_5())) {
+          request.authorizing_root = root;
+        }
       }
       if (has_feature_version_5()) {
         request.is_reclaim = operation_.claim == Claim::kReclaim;

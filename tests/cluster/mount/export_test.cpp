@@ -4,6 +4,7 @@
 #include <linux/openat2.h>
 #include <sys/mount.h>
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 
 #include <future>
 
@@ -119,6 +120,7 @@ TEST_F(MountExportTest, MountKeepsItsSyncFlagWhenItBecomesWritable) {
   ASSERT_TRUE(mount_export(""));
   EXPECT_TRUE(run_script(R"sh(
     mount --internal-only -o remount,ro,sync show
+    mount --internal-only -o remount,bind,rw show
     reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
     until test -w show; do ((SECONDS < 60)); sleep 0.2; done
     findmnt -no FS-OPTIONS show | grep -w sync
@@ -293,17 +295,70 @@ TEST_F(MountExportTest, KnownIssuePropagatedMountBecomesWritableWithItsExport) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "Read-only file system");
 }
 
-TEST_F(MountExportTest, KnownIssueRemountedReadOnlyMountStaysReadOnly) {
+TEST_F(MountExportTest, RemountedReadOnlyMountStaysReadOnly) {
   ASSERT_TRUE(mount_export(""));
-  const Outcome outcome = run_script(R"sh(
+  EXPECT_TRUE(run_script(R"sh(
+    umount show
+    reelfs mount --config worker/client.toml --foreground show &>show.log &
+    trap 'umount -l show; wait' EXIT
+    until findmnt -no VFS-OPTIONS show | grep -w rw; do kill -0 $!; sleep 0.1; done
     mount -i -o remount,ro show
     reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
-    while ((SECONDS < 30)); do
-      if touch show/frame 2>/dev/null; then echo "the mount is writable"; exit 1; fi
-      sleep 0.2
-    done
-  )sh");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "the mount is writable");
+    until grep -q "stays read-only" show.log || test -w show; do sleep 0.2; done
+    if touch show/frame; then exit 1; fi
+    mount -i -o remount,rw show
+    touch show/frame
+  )sh"));
+}
+
+TEST_F(MountExportTest, ListingOfAPrivateDirectoryEndsWithItsSession) {
+  ASSERT_TRUE(mount_export("--read-write"));
+  ASSERT_TRUE(run_script("mkdir -m 755 a/show/bids a/show/public"));
+  const FileDescriptor bids = open_file("show/bids", O_RDONLY);
+  const FileDescriptor public_directory = open_file("show/public", O_RDONLY);
+  const auto list_directory = [](const FileDescriptor& directory) {
+    std::array<char, 4096> entries;
+    lseek(directory.get_value(), 0, SEEK_SET);
+    return getdents64(directory.get_value(), entries.data(), entries.size()) > 0 ? 0 : errno;
+  };
+  ASSERT_TRUE(run_script("chmod 700 a/show/bids"));
+  EXPECT_EQ(list_directory(bids), 0);
+  ASSERT_TRUE(run_script(R"sh(
+    find_session() {
+      reelfs sessions --config cluster/client.toml | awk -v name=":$PWD/show" '$0 ~ name { print $1 }'
+    }
+    session=$(find_session)
+    reelfs evict --config cluster/client.toml --session "$session"
+    until touch show/frame && find_session | grep -vx "$session"; do sleep 0.1; done
+  )sh"));
+  EXPECT_EQ(list_directory(bids), EACCES);
+  EXPECT_EQ(list_directory(public_directory), 0);
+}
+
+TEST_F(MountExportTest, RootSquashingAppliesToTheCachedFilesOfSupplementaryGroupZero) {
+  ASSERT_TRUE(mount_export("--read-write --no-root-squash"));
+  EXPECT_TRUE(run_script(R"sh(
+    # The kernel cache would refresh the rules too.
+    umount show; reelfs mount --config worker/client.toml --kernel-cache-mode off show
+    install -m 640 /dev/null a/show/secret
+    read_secret() { setpriv --reuid 4001 --regid 4001 --groups 0 cat show/secret; }
+    for _ in {1..30}; do read_secret; sleep 0.1; done
+    reelfs export add --config cluster/client.toml --path /show --network 127.0.0.1 --read-write
+    sleep 1  # The lifetime of the mount's copy of the rules.
+    if read_secret; then exit 1; fi
+  )sh"));
+}
+
+TEST_F(MountExportTest, AttributesChangeOnlyThroughAnOpenFileOutsideTheExport) {
+  ASSERT_TRUE(mount_export("--read-write --no-root-squash"));
+  ASSERT_TRUE(run_script("mkdir a/show/shot; touch a/show/shot/{open,closed}"));
+  const FileDescriptor opened = open_file("show/shot/open", O_RDONLY);
+  const FileDescriptor closed = open_file("show/shot/closed", O_PATH);
+  ASSERT_TRUE(run_script("mv a/show/shot a/internal; reelfs mount --restart show"));
+  EXPECT_EQ(fchmod(opened.get_value(), 0600), 0);
+  EXPECT_EQ(fsetxattr(opened.get_value(), "user.status", "", 0, 0), 0);
+  const std::string path = fmt::format("/proc/self/fd/{}", closed.get_value());
+  EXPECT_EQ(get_error_number(chmod(path.c_str(), 0666)), ESTALE);
 }
 
 // The walks to `frame` make the kernel cache `shot`.

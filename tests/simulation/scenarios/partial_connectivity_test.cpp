@@ -46,11 +46,11 @@ class PartialConnectivityTest : public ClusterTest {
 
 TEST_F(PartialConnectivityTest, LeaderThatAcceptsNoNewConnectionResigns) {
   start_cluster(make_options(5));
-  simulator_.get_network().partition_hosts({&client_->process.get_host()},
-                                           {&cluster_->get_host(kFaultyNode)});
-  // Closes the idle metadata connections.
-  simulator_.run_for(130s);
+  // Closes the idle metadata connections. A client's periodic requests would keep some open.
+  client_->process.get_host().kill_process();
+  simulator_.run_for(5min);
   simulator_.get_network().block_new_connections(cluster_->get_host(kFaultyNode));
+  replace_client();
   expect_service_without_faulty_leader();
 }
 

@@ -75,6 +75,19 @@ TEST_F(SnapshotAdministrationTest, OnlyRootCanHideTheSnapshotsOfADirectory) {
   EXPECT_TRUE(is_ok(run_client(session_->rename_entry({}, source, reserved))));
 }
 
+TEST_F(SnapshotAdministrationTest, UserCannotImitateTheSnapshotsBeforeTheFirstOne) {
+  set_mode(inner_, 0777);
+  const EntryName source{inner_, "forged"};
+  const EntryName reserved{inner_, ".snapshot"};
+  ASSERT_TRUE(is_ok(run_client(session_->create_directory(artist_, source))));
+  EXPECT_TRUE(has_error(run_client(session_->rename_entry(artist_, source, reserved)),
+                        ErrorCode::kNotPermitted));
+  EXPECT_TRUE(has_error(run_client(session_->create_directory(artist_, reserved)),
+                        ErrorCode::kNotPermitted));
+  create_snapshot("night");
+  EXPECT_TRUE(is_ok(resolve_path("/outer/inner/.snapshot/night/frame")));
+}
+
 TEST_F(SnapshotAdministrationTest, MovedDirectoryRequiresSearchAccessToItsFormerAncestors) {
   const auto list_snapshot_names = [&](const Credentials& credentials) {
     const InodeId directory = resolve_path("/shared/.snapshot").value().inode;

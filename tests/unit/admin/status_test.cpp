@@ -167,6 +167,8 @@ TEST_F(StatusTest, RecoveryRestartsShardsFromTheLastReplica) {
   }
   ASSERT_TRUE(is_ok(cluster_->finish_recovery()));
   ASSERT_TRUE(is_ok(cluster_->wait_until_healthy()));
+  // The recovery has ended the session.
+  replace_client();
   expect_intact_files();
 }
 

@@ -34,6 +34,9 @@ TEST_F(SnapshotEpochsTest, NodesOfADeletedSnapshotStayStaleWhenItsTagIsReused) {
   do {
     ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(connection, "daily"))));
   } while (create_snapshot() != tag);
+  // This stands for a request that was checked before the deletion, and is still being resent.
+  const GetAttributesRequest delayed_request{nodes.get_node(old_ids.back()).inode};
+  EXPECT_TRUE(has_error(run_client(session_->call(delayed_request)), ErrorCode::kStaleInode));
   // The second round follows lookups of the same inode numbers.
   for (int round = 0; round < 2; ++round) {
     for (const KernelNodeId id : old_ids)

@@ -386,7 +386,7 @@ TEST_P(NfsExportChange, OnlyAnOpenForWritingAllowsChangesInANewReadOnlyExport) {
   EXPECT_EQ(farm_.run_compound(put_frame, set_mode).status, NfsStatus::kReadOnly);
 }
 
-TEST_P(NfsExportChange, OpenFileKeepsItsPresentExportAfterItsDirectoryIsRemoved) {
+TEST_P(NfsExportChange, OpenFileOfARemovedExportNeedsALinkInAnotherOne) {
   const std::string frame = open_frame(look_up_handle("show", "final", "shot")).handle;
   set_export("/show/final", /*is_read_only=*/false);
   remove_export("/show");
@@ -394,7 +394,20 @@ TEST_P(NfsExportChange, OpenFileKeepsItsPresentExportAfterItsDirectoryIsRemoved)
     EXPECT_EQ(write_file(frame), NfsStatus::kOk);
     ASSERT_TRUE(is_ok(native_.run_task(session_.remove_entry({}, entry, RemoveKind::kAny))));
   }
+  // The first node has cached the export of the removed directory.
+  farm_.connect_to(NodeId(2));
+  EXPECT_EQ(write_file(frame), NfsStatus::kStale);
+}
+
+TEST_P(NfsExportChange, RemovedFileDoesNotUseAnUnrelatedExport) {
+  const std::string frame = open_frame(look_up_handle("show", "final", "shot")).handle;
+  native_.create_directory(kRootInode, "other");
+  set_export("/other", /*is_read_only=*/false);
+  for (const EntryName& entry : {EntryName{shot_, "frame"}, EntryName{final_, "shot"}})
+    ASSERT_TRUE(is_ok(native_.run_task(session_.remove_entry({}, entry, RemoveKind::kAny))));
   EXPECT_EQ(write_file(frame), NfsStatus::kOk);
+  remove_export("/show");
+  EXPECT_EQ(write_file(frame), NfsStatus::kStale);
 }
 
 TEST_P(NfsExportChange, ReadOnlyExportReportsAnExistingName) {

@@ -1,6 +1,4 @@
 // A file has a handle in each export, and each export has its own file system id.
-#include <gtest/gtest-spi.h>
-
 #include "metadata/links/messages.h"
 #include "metadata/messages.h"
 #include "metadata/nfs/messages.h"
@@ -142,7 +140,7 @@ TEST_F(NfsExportHandle, OpenDoesNotTruncateAFileWhoseHandleIsReadOnly) {
   EXPECT_EQ(truncate_frame(), NfsStatus::kOk);
 }
 
-TEST_F(NfsExportHandle, KnownIssueOpenFileStaysWritableAfterItReturnsToItsReadOnlyExport) {
+TEST_F(NfsExportHandle, OpenFileStaysWritableAfterItReturnsToItsReadOnlyExport) {
   set_export("/show/final", /*is_read_only=*/true);
   const std::string shot = look_up_handle("show", "final", "shot");
   rename_natively({final_, "shot"}, {show_, "shot"});
@@ -151,8 +149,10 @@ TEST_F(NfsExportHandle, KnownIssueOpenFileStaysWritableAfterItReturnsToItsReadOn
   const WriteOperation write{.state = frame.state};
   ASSERT_EQ(farm_.run_compound(put_frame, write).status, NfsStatus::kOk);
   rename_natively({show_, "shot"}, {final_, "shot"});
-  const NfsStatus status = farm_.run_compound(put_frame, write).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, NfsStatus::kOk), "status");
+  EXPECT_EQ(farm_.run_compound(put_frame, write).status, NfsStatus::kOk);
+  EXPECT_EQ(write_file(frame.handle), NfsStatus::kReadOnly);
+  set_export("/show", /*is_read_only=*/true);
+  EXPECT_EQ(farm_.run_compound(put_frame, write).status, NfsStatus::kReadOnly);
 }
 
 TEST_F(NfsExportHandle, OpenGivesRightsOnlyToItsOwnHandle) {

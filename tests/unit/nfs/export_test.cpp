@@ -326,6 +326,31 @@ TEST_F(NfsExport, ResolvedGroupsDecideAndOutlastAShortOutageOfTheNameService) {
   EXPECT_EQ(list_shots_after(30s), NfsStatus::kAccessDenied);
 }
 
+// glibc reports an outage as an unknown user, unless the failed service is the last one.
+TEST_F(NfsExport, UserWhoBecomesUnknownKeepsTheLastAnswerAndNeverGetsTheGroupsOfTheClient) {
+  const GroupId resolved_group(5017);
+  const GroupId stated_group(5018);
+  const auto list_shots = [&](GroupId group) {
+    EXPECT_TRUE(is_ok(native_.run_task(
+        session_.call(SetAttributesRequest{.inode = shots_, .mode = 0070, .group = group}))));
+    return remote_client_
+        .run_compound(PutHandleOperation{shots_handle_},
+                      ReadDirectoryOperation{.maximum_size = 4096})
+        .status;
+  };
+  remote_client_.user = 1000;
+  remote_client_.groups = {stated_group.value};
+  name_service_answer_ = std::vector{resolved_group};
+  export_shots(true, /*resolves_groups=*/true);
+  ASSERT_EQ(list_shots(resolved_group), NfsStatus::kOk);
+  name_service_answer_ = make_error(ErrorCode::kNotFound);
+  for (Duration age = 35s; age < 12min; age += 35s) {
+    simulator_.run_for(35s);
+    EXPECT_EQ(list_shots(resolved_group), age < 10min ? NfsStatus::kOk : NfsStatus::kAccessDenied);
+    EXPECT_EQ(list_shots(stated_group), NfsStatus::kAccessDenied);
+  }
+}
+
 TEST_F(NfsExport, ResentMutationIsNotAnsweredWhileItsGroupsAreUnknown) {
   ASSERT_TRUE(
       is_ok(native_.run_task(session_.call(SetAttributesRequest{.inode = shots_, .mode = 0777}))));

@@ -76,7 +76,8 @@ class NfsClient {
 
   template <typename... Operations>
   Call<Operations...> make_raw_call(const Operations&... operations) {
-    const std::string credential = encode_xdr(SystemCredential{.user = user, .group = user});
+    const std::string credential =
+        encode_xdr(SystemCredential{.user = user, .group = user, .groups = groups});
     Call<Operations...> call{encode_xdr(CallHeader{.transaction_id = ++call_count_,
                                                    .credential = {AuthFlavor::kSystem, credential}},
                                         std::string_view(), minor_version,
@@ -138,6 +139,7 @@ class NfsClient {
   // Called each time that CREATE_SESSION has to be repeated after NFS4ERR_DELAY.
   std::function<void()> on_delay = [] {};
   uint32_t user = 0;
+  std::vector<uint32_t> groups;
   uint32_t minor_version = kNfsMinorVersion;
   uint32_t session_flags = kSessionPersistent;
   SessionId client;

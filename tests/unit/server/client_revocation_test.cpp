@@ -42,6 +42,19 @@ TEST_F(ClientRevocationTest, ClientsSendNothingToARevokedNode) {
   cluster_->get_host(NodeId(0)).kill_process();
 }
 
+TEST_F(ClientRevocationTest, ClientRefusesARevokedNodeBeforeItsFirstSession) {
+  revoke_credential({cluster_->get_host(NodeId(0)).get_name()});
+  const simulation::SimulatedClient host =
+      cluster_->start_client({.preferred_address = cluster_->get_address(NodeId(0))});
+  simulator_.run_for(5s);
+  ASSERT_TRUE(
+      is_ok(simulator_.run_task(host.process.get_main_loop(), host.client.discover_nodes())));
+  const auto reply = simulator_.run_task(
+      host.process.get_main_loop(),
+      host.client.call_node(cluster_->get_address(NodeId(0)), ListNodesRequest(), 1s));
+  EXPECT_FALSE(reply.has_value());
+}
+
 TEST_F(ClientRevocationTest, KnownIssueFirstRequestOfAClientRefusesARevokedNode) {
   revoke_credential({cluster_->get_host(NodeId(0)).get_name()});
   simulator_.run_for(5s);

@@ -5,6 +5,7 @@
 #include "admin/maintenance.h"
 #include "admin/map_change.h"
 #include "admin/recovery.h"
+#include "admin/snapshots.h"
 #include "controller/commands/snapshot_requests.h"
 #include "protocol/export_operations.h"
 #include "restricted_client.h"
@@ -120,18 +121,39 @@ TEST_F(ExportChangeTest, FileIsStaleWhileItIsOutsideTheExportUnlessItIsOpen) {
             ErrorCode::kStaleInode);
   EXPECT_THAT(use_content(std::nullopt), testing::Each(ErrorCode::kStaleInode));
   EXPECT_THAT(use_content(token), testing::Each(std::nullopt));
-  EXPECT_EQ(send_request(SetAttributesRequest{.inode = file, .mode = 0600}), std::nullopt);
+  EXPECT_EQ(send_request(SetAttributesRequest{.inode = file, .token = token, .mode = 0600}),
+            std::nullopt);
   ASSERT_TRUE(is_ok(run_client(session_->link_inode({}, file, {show_, "cut"}))));
   EXPECT_EQ(send_request(open), std::nullopt);
 }
 
-// The check is expected to fail, because the request equals that of an open file's fchmod.
-TEST_F(ExportChangeTest, KnownIssueModeOfAFileOutsideTheExportCannotBeChanged) {
+TEST_F(ExportChangeTest, AttributesOfAFileOutsideTheExportNeedAnOpen) {
+  RestrictedClient opener = start_worker("opener");
+  RestrictedClient worker = start_worker();
+  opener.host.process.adopt_object(
+      opener.run_task(client::open_path(*opener.session, {}, "/shot/frame")).value());
+  ASSERT_TRUE(is_ok(worker.run_task(client::resolve_path(*worker.session, {}, "/shot/frame"))));
+  const auto use_attributes = [&](RestrictedClient& client) {
+    const auto send_request = [&](auto request) {
+      return get_error_code(client.run_task(client.session->call(std::move(request))));
+    };
+    return std::array{
+        send_request(SetAttributesRequest{.inode = frame_, .mode = 0600}),
+        send_request(SetExtendedAttributeRequest{.inode = frame_, .name = "user.status"}),
+        send_request(GetExtendedAttributeRequest{.inode = frame_, .name = "user.status"}),
+        send_request(ListExtendedAttributesRequest{.inode = frame_})};
+  };
+  EXPECT_THAT(use_attributes(worker), testing::Each(std::nullopt));
+  rename_entry({show_, "shot"}, {private_, "shot"});
+  EXPECT_THAT(use_attributes(worker), testing::Each(ErrorCode::kStaleInode));
+  EXPECT_THAT(use_attributes(opener), testing::Each(std::nullopt));
+}
+
+TEST_F(ExportChangeTest, KnownIssueSizeOfAFileOutsideTheExportCannotBeRead) {
   RestrictedClient worker = start_worker();
   ASSERT_TRUE(is_ok(worker.run_task(client::resolve_path(*worker.session, {}, "/shot/frame"))));
   rename_entry({show_, "shot"}, {private_, "shot"});
-  const auto reply =
-      worker.run_task(worker.session->call(SetAttributesRequest{.inode = frame_, .mode = 0600}));
+  const auto reply = worker.run_task(worker.session->call(GetAttributesRequest{frame_}));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reply.has_value()), "has_value");
 }
 
@@ -171,6 +193,56 @@ TEST_F(ExportChangeTest, SeparatedNodeDoesNotRefuseByItsOldMap) {
   ASSERT_TRUE(is_ok(set_export("/private", /*is_read_only=*/false)));
   RestrictedClient other = connect_client({PeerRole::kClient, "other", "/private"});
   EXPECT_EQ(check_write_access(other), ErrorCode::kUnavailable);
+}
+
+TEST_F(ExportChangeTest, NodeThatMissedARevocationGrantsNothingAfterTheCommand) {
+  for (const PeerIdentity& identity : {PeerIdentity{PeerRole::kClient, "confined", "/show"},
+                                       PeerIdentity{PeerRole::kClient, "unconfined"},
+                                       PeerIdentity{PeerRole::kAdministrator, "second"}}) {
+    RestrictedClient client = connect_client(identity);
+    const GetAttributesRequest request{kRootInode};
+    ASSERT_TRUE(is_ok(client.send_raw(request)));
+    separate_first_node();
+    // A node stores a map before it uses it.
+    cluster_->get_host(NodeId(0)).set_disk_latency(50ms);
+    ASSERT_TRUE(is_ok(simulator_.run_task(
+        admin::revoke_credential(cluster_->get_admin_connection(), {identity.name}))));
+    simulator_.get_network().heal_partitions();
+    for (int attempt = 0; attempt < 3; ++attempt)
+      EXPECT_FALSE(client.send_raw(request).has_value()) << identity.name;
+    simulator_.run_for(5s);
+  }
+}
+
+TEST_F(ExportChangeTest, DeletedSnapshotIsStaleAlthoughItsShardHasTheOldMap) {
+  admin::ClusterConnection& connection = cluster_->get_admin_connection();
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(connection, "daily"))));
+  const GetAttributesRequest request{
+      assign_snapshot_tag(secret_, connection.get_map().snapshot_catalog.last_tag)};
+  const NodeId leader = connection.get_map().find_shard(get_home_shard(secret_))->replicas.front();
+  const NodeId gateway((leader.value + 1) % 3);
+  RestrictedClient reader = connect_client({PeerRole::kClient, "reader"}, "", gateway);
+  ASSERT_TRUE(is_ok(reader.send_raw(request)));
+  cluster_->get_host(leader).set_disk_latency(50ms);
+  const MapVersion version =
+      simulator_
+          .run_task(admin::send_command(
+              connection, controller::ChangeSnapshotsRequest{.deleted_snapshot = "daily"}))
+          .value();
+  while (cluster_->get_node(gateway).get_map()->version < version) simulator_.run_for(1ms);
+  simulator_.run_for(1ms);
+  ASSERT_LT(cluster_->get_node(leader).get_map()->version, version);
+  EXPECT_EQ(get_error_code(reader.send_raw(request)), ErrorCode::kStaleInode);
+}
+
+TEST_F(ExportChangeTest, DeletionOfASnapshotOutlastsTheLeaseOfASilentNode) {
+  admin::ClusterConnection& connection = cluster_->get_admin_connection();
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::create_snapshot(connection, "daily"))));
+  cluster_->get_host(NodeId(2)).kill_process();
+  simulator_.run_for(5s);
+  const Duration start_time = simulator_.get_time();
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::delete_snapshot(connection, "daily"))));
+  EXPECT_GT(simulator_.get_time() - start_time, kMapLeaseDuration);
 }
 
 TEST_F(ExportChangeTest, NodeWithAnOldMapFindsANewSnapshot) {
@@ -348,6 +420,38 @@ TEST_F(MapConfirmationTest, ExportChangeIsConfirmedAfterAForcedRecovery) {
   EXPECT_TRUE(is_ok(set_export("/show", /*is_read_only=*/true)));
 }
 
+// The controller's lane of a peer can be reachable while the lane that returns the map is not.
+class SeparateControllerLaneTest : public ExportChangeTest {
+ protected:
+  void SetUp() override {
+    simulation::ClusterOptions options = make_options(3);
+    options.specification.metadata_lane_count = 2;
+    start_cluster(options);
+  }
+};
+
+// The delay moves the end of the partition through each phase of a failing confirmation.
+TEST_F(SeparateControllerLaneTest, ReconnectedNodeDoesNotApplyTheFormerExport) {
+  RestrictedClient worker = connect_client({PeerRole::kClient, "worker", "/"});
+  for (Duration delay{}; delay < 2s; delay += 100ms) {
+    ASSERT_TRUE(is_ok(set_export("/", /*is_read_only=*/false)));
+    ASSERT_EQ(check_write_access(worker), std::nullopt);
+    separate_first_node();
+    ASSERT_TRUE(is_ok(set_export("/", /*is_read_only=*/true)));
+    const auto heal_later = [](Simulator& simulator, Duration duration) -> Task<> {
+      co_await sleep_for(duration);
+      simulator.get_network().heal_partitions();
+    };
+    auto& scope = worker.host.process.create_object<TaskScope>();
+    worker.host.process.get_main_loop().call_function(
+        [&] { scope.spawn_task(heal_later(simulator_, delay)); });
+    std::optional<ErrorCode> error = ErrorCode::kUnavailable;
+    while (error == ErrorCode::kUnavailable) error = check_write_access(worker);
+    ASSERT_EQ(error, ErrorCode::kReadOnly) << delay / 1ms;
+    simulator_.run_for(5s);
+  }
+}
+
 class ExportWithoutControllerTest : public ExportChangeTest {
  protected:
   void SetUp() override { start_cluster(make_options(7)); }
@@ -368,6 +472,51 @@ TEST_F(ExportWithoutControllerTest, RunningAndRestartedNodesApplyTheirExports) {
     RestrictedClient worker = connect_client({PeerRole::kClient, "worker", "/"});
     EXPECT_EQ(check_write_access(worker), ErrorCode::kReadOnly);
   }
+}
+
+using FormerReplicasTest = ExportWithoutControllerTest;
+
+// The nodes would have to vote for a replacement without receiving its map, so the test adds the
+// set.
+TEST_F(FormerReplicasTest, CommandFailsIfAMajorityOfAFormerSetIsSilent) {
+  admin::ClusterConnection& connection = cluster_->get_admin_connection();
+  const std::vector replicas{NodeId(0), NodeId(5), NodeId(6)};
+  for (const NodeId node : {NodeId(5), NodeId(6)}) cluster_->get_host(node).kill_process();
+  const MapVersion version = connection.get_map().version;
+  ASSERT_TRUE(is_ok(simulator_.run_task(admin::wait_for_map_enforcement(connection, version))));
+  ClusterMap map = connection.get_map();
+  map.version.value += 1000;
+  map.former_replica_sets = {{version, replicas}};
+  connection.offer_map(std::make_shared<const ClusterMap>(map));
+  const Status status = simulator_.run_task(admin::wait_for_map_enforcement(connection, version));
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, testing::HasSubstr("most of the nodes 0, 5, 6"));
+}
+
+TEST_F(FormerReplicasTest, ControllerRecordsTheSetsOfADrainedNodeUntilTheyAreInformed) {
+  admin::ClusterConnection& connection = cluster_->get_admin_connection();
+  ASSERT_TRUE(is_ok(simulator_.run_task(
+      admin::set_node_state(connection, NodeId(6), NodeState::kDraining, false))));
+  size_t peak_count = 0;
+  for (int step = 0; step < 3000; ++step) {
+    simulator_.run_for(10ms);
+    peak_count =
+        std::max(peak_count, cluster_->get_node(NodeId(0)).get_map()->former_replica_sets.size());
+  }
+  EXPECT_GT(peak_count, 0);
+  ASSERT_TRUE(is_ok(set_export("/", /*is_read_only=*/true)));
+  EXPECT_THAT(connection.get_map().former_replica_sets, testing::IsEmpty());
+}
+
+TEST_F(ExportChangeTest, RenewalOfTheMapLeaseDoesNotWaitForASilentMinority) {
+  RestrictedClient worker = connect_client({PeerRole::kClient, "worker"});
+  simulator_.run_for(2 * kMapLeaseDuration);
+  simulator_.get_network().isolate_host(cluster_->get_host(NodeId(2)));
+  const Duration start_time = simulator_.get_time();
+  // The node refuses the name without a shard.
+  EXPECT_EQ(get_error_code(worker.send_raw(LookupRequest{{}, {kRootInode, std::string(256, 'x')}})),
+            ErrorCode::kNameTooLong);
+  EXPECT_LT(simulator_.get_time() - start_time, 50ms);
 }
 
 using StalledManifestTest = ClusterTest;

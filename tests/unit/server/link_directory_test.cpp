@@ -1,5 +1,6 @@
 // The recorded directories of links, compared with a model while links change.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/maintenance.h"
 #include "admin/map_change.h"
@@ -123,6 +124,26 @@ TEST_P(LinkDirectoryTest, UpgradeRecordsOlderLinksBesideChangesSplitsAndACrash) 
   ASSERT_TRUE(wait_for_backfill());
   expect_recorded_links();
   ASSERT_TRUE(is_ok(run_client(change_links(400))));
+  expect_recorded_links();
+}
+
+TEST_P(LinkDirectoryTest, KnownIssueScanWaitsForAReplicaThatCanLeadWithAnOlderMap) {
+  ASSERT_TRUE(is_ok(run_client(change_links(10))));
+  const auto get_feature_version = [&](NodeId node) {
+    return cluster_->get_node(node).get_map()->feature_version;
+  };
+  // A node stores a map before it uses it.
+  cluster_->get_host(kLastNode).set_disk_latency(5ms);
+  cluster_->start_node(kLastNode);
+  ASSERT_TRUE(simulator_.run_until(
+      [&] { return get_feature_version(NodeId(0)) > kFeatureVersion3; }, 1min));
+  ASSERT_EQ(get_feature_version(kLastNode), kFeatureVersion3);
+  cluster_->get_host(kLastNode).cut_power();
+  simulator_.run_for(30s);
+  const bool is_complete = cluster_->get_node(NodeId(0)).get_map()->has_link_directories;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_complete), "is_complete");
+  cluster_->start_node(kLastNode);
+  ASSERT_TRUE(wait_for_backfill());
   expect_recorded_links();
 }
 

@@ -61,15 +61,15 @@ class AccessControlTest : public ClusterTest {
   void export_show(bool is_read_only, bool squashes_root) {
     add_test_export(*cluster_, {"/show", show_, {}, is_read_only, squashes_root});
   }
-  RestrictedClient connect_client(PeerIdentity identity, std::string host_name = "") {
+  RestrictedClient connect_client(PeerIdentity identity, std::string host_name = "",
+                                  NodeId node = NodeId()) {
     if (host_name.empty()) host_name = fmt::format("192.0.2.{}", ++host_count_);
     const simulation::SimulatedClient host =
         cluster_->start_client({}, std::move(identity), host_name);
     auto& endpoint = host.process.create_object<rpc::Endpoint>(host.process.get_network(),
                                                                rpc::Endpoint::Options());
-    return {
-        simulator_, host,
-        endpoint.get_channel(cluster_->get_address(NodeId()), {}, rpc::TrafficClass::kMetadata)};
+    return {simulator_, host,
+            endpoint.get_channel(cluster_->get_address(node), {}, rpc::TrafficClass::kMetadata)};
   }
   RestrictedClient start_worker(std::string name = "worker", std::string export_path = "/show",
                                 uint64_t serial_number = 1) {
