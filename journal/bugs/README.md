@@ -1,7 +1,7 @@
 # Bugs
 
 One file per bug: its symptom, cause, attempts, fix and test. A number in a name is that of the review of release 0.3.0.
-[The known issues](../../docs/known-issues.md) lists those that are open.
+[The known issues](../../README.md#known-issues) lists those that are open.
 
 - [Bugs of access control](access/README.md)
 - [Bugs of chunks, disks and rebuilds](chunks/README.md)

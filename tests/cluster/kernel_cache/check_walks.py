@@ -219,7 +219,7 @@ class Checker:
         if random.random() < 0.3:
             path += "/" + random.choice([*model.NAMES, "..", "."])
         call = random.choice(SQUASHED_CALLS if user == model.NOBODY else CALLS)
-        # Without a lookup, getxattr can return an old ACL; see docs/known-issues.md.
+        # Without a lookup, getxattr can return an old ACL; see README.md.
         if call == "getxattr" and path.endswith("."):
             return
         call_path, directory = path, anchors.get(start)
@@ -255,7 +255,7 @@ class Checker:
                 if user != model.NOBODY and start is None and call == "stat" and isinstance(actual, list):
                     self.open_anchor(anchors, tree, call_path)
                 return
-        # A directory that is removed during a stat has old times; see docs/known-issues.md.
+        # A directory that is removed during a stat has old times; see README.md.
         if last_version > version and call in ("stat", "lstat") and isinstance(actual, list) and actual[6] == 0 and any(
                 isinstance(result, list) and result[0] == actual[0] for result in expected_results):
             self.counts["stats of a removed directory"] += 1

@@ -333,7 +333,7 @@ class InheritedDirectoryTest(SquashedMountTest):
             self.wait_until_owner_finds_cached("show/shot/cache")
             self.assertEqual(get_caller_errors("root", os.stat, "cache", shot), {"EACCES"})
 
-    # See docs/known-issues.md.
+    # See README.md.
     if MODE == "full":
         unittest.expectedFailure(test_inherited_directory_leads_to_no_cached_subdirectory)
 

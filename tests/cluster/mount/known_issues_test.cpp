@@ -1,4 +1,4 @@
-// Each last check is expected to fail; see docs/known-issues.md and docs/linux-limits.md.
+// Each last check is expected to fail; see README.md and docs/linux-limits.md.
 #include <gtest/gtest-spi.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
