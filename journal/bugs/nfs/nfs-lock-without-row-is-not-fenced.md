@@ -16,6 +16,6 @@ It is also fenced if the machine has no such row although the shard may have era
 
 **Tests.** `NfsReclaim.LockThatIsNotReclaimedFencesItsFileAfterTheTimeout`, `LocksBeyondTheRowLimitsFenceTheirFiles`, `ForgottenMachineIsFenced` and `NfsExpiryAtVersion4.LockedFileIsFencedBesideAnUnlockedOne` fail without the fix.
 
-**Cost.** Up to 32,768 rows per home shard, in memory too. Where the server cannot tell, an unlocked file's buffered data now gets `EIO`.
+**Cost.** Up to 32,768 rows per home shard, in memory too. Where the server cannot tell, an unlocked file's buffered data now gets `EIO` (`KnownIssueMachineWithManyLocksKeepsAnUnlockedFileAfterTheTimeout`). The 64 inodes are counted over all expiries of one boot.
 
 **Remains.** A machine that expired before the upgrade and left no row at all (`KnownIssueOnlyOpenFileIsFenced`): the earlier releases stored nothing that tells its locked files from its unlocked ones.

@@ -372,9 +372,9 @@ Task<Result<rpc::Empty>> ClientTable::handle_request(CompleteReclaimRequest requ
       });
 }
 
-Task<Result<rpc::Empty>> ClientTable::handle_request(CheckReclaimRequest request) {
+Task<Result<CheckReclaimResponse>> ClientTable::handle_request(CheckReclaimRequest request) {
   co_return co_await leader_.get_leadership().execute_step(
-      [&](storage::View& view) -> Result<rpc::Empty> {
+      [&](storage::View& view) -> Result<CheckReclaimResponse> {
         const Client* const client = find_client(view, request.client);
         if (client == nullptr) return make_error(ErrorCode::kSessionExpired);
         const BootId boot = find_boot(request.client).value();
@@ -388,7 +388,7 @@ Task<Result<rpc::Empty>> ClientTable::handle_request(CheckReclaimRequest request
             ReclaimTable::contains_inode(view, boot, request.inode) ||
             (request.accepts_locked_inode &&
              ReclaimTable::has_lost_lock(view, boot, request.inode))) {
-          return rpc::Empty();
+          return CheckReclaimResponse{ReclaimTable::is_inode_readable(view, boot, request.inode)};
         }
         // After this status Linux fails the descriptors of the open, instead of opening it anew.
         return make_error(NfsStatus::kIoError);

@@ -61,7 +61,7 @@ class ClientTable {
   Task<Result<rpc::Empty>> handle_request(DestroyNfsSessionRequest request);
   Task<Result<rpc::Empty>> handle_request(DestroyClientRequest request);
   Task<Result<rpc::Empty>> handle_request(CompleteReclaimRequest request);
-  Task<Result<rpc::Empty>> handle_request(CheckReclaimRequest request);
+  Task<Result<CheckReclaimResponse>> handle_request(CheckReclaimRequest request);
 
   // Both are the last reads of a step, and fail with kSessionExpired for a client that has ended.
   Result<ConnectionEpoch> get_connection_epoch(storage::View& view, SessionId id);

@@ -6,6 +6,7 @@ namespace reelfs::metadata::nfs {
 namespace {
 
 constexpr size_t kMaximumLockedInodeCount = 64;
+constexpr size_t kMaximumEndedClientCount = 16;
 
 Key make_boot_key(BootId boot) { return {Table::kNfsEndedBoot, boot.value}; }
 
@@ -16,6 +17,7 @@ Task<Status> EndedBootTable::load_rows() {
     const BootId boot(Key::parse_integer(row.key, 0));
     rows_[boot] = storage::decode_row<EndedBootRow>(row.value);
     boots_by_end_time_.emplace(rows_[boot].end_time, boot);
+    for (const SessionId client : rows_[boot].clients) boots_by_client_[client] = boot;
   });
 }
 
@@ -23,9 +25,11 @@ bool EndedBootTable::is_full() const {
   return rows_.size() >= leader_.get_options().sessions.nfs_ended_boot_limit;
 }
 
-void EndedBootTable::record_open(storage::View& view, BootId boot, InodeId inode, bool was_locked) {
+void EndedBootTable::record_open(storage::View& view, BootId boot, SessionId client, InodeId inode,
+                                 bool was_locked) {
   if (!rows_.contains(boot) && is_full()) {
     const BootId oldest = boots_by_end_time_.extract(boots_by_end_time_.begin()).value().second;
+    for (const SessionId forgotten : rows_.at(oldest).clients) boots_by_client_.erase(forgotten);
     rows_.erase(oldest);
     view.erase_row(make_boot_key(oldest));
   }
@@ -36,7 +40,17 @@ void EndedBootTable::record_open(storage::View& view, BootId boot, InodeId inode
     row.has_overflowed = row.locked_inodes.size() == kMaximumLockedInodeCount;
     if (!row.has_overflowed) row.locked_inodes.push_back(inode);
   }
+  if (boots_by_client_.emplace(client, boot).second) row.clients.push_back(client);
+  if (row.clients.size() > kMaximumEndedClientCount) {
+    boots_by_client_.erase(row.clients.front());
+    row.clients.erase(row.clients.begin());
+  }
   view.put_row(make_boot_key(boot), row);
+}
+
+bool EndedBootTable::is_inode_held_for(SessionId client, InodeId inode) const {
+  const auto boot = boots_by_client_.find(client);
+  return boot != boots_by_client_.end() && reclaims_.has_hold(boot->second, inode);
 }
 
 bool EndedBootTable::may_contain_boot(BootId boot) const {

@@ -51,7 +51,7 @@ void LeaderState::update_reclaim_table(storage::View& view, SessionId client, In
   const FeatureVersion version = leader_.get_router().get_map().feature_version;
   const bool was_locked = states.may_hold_locks() || states.is_fenced();
   if (states.has_open(kNfsShareWrite) && version >= kFeatureVersion5)
-    ended_boots_.record_open(view, *boot, inode, was_locked);
+    ended_boots_.record_open(view, *boot, client, inode, was_locked);
   if (was_locked) {
     // A client of this boot that ended earlier may have left a row.
     reclaims_.erase_inode(view, *boot, inode);
@@ -61,7 +61,8 @@ void LeaderState::update_reclaim_table(storage::View& view, SessionId client, In
       if ((open.mode.access & kNfsShareWrite) != 0) reclaims_.fence_state(view, *boot, open.id);
     }
   } else if (states.has_open(kNfsShareWrite) && version >= kFeatureVersion4) {
-    reclaims_.add_inode(view, *boot, inode);
+    reclaims_.add_inode(view, *boot, inode,
+                        version >= kFeatureVersion5 && states.has_open(kNfsShareRead));
   }
 }
 

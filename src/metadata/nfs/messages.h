@@ -169,12 +169,17 @@ struct CompleteReclaimRequest {
   RequestId id;
 };
 
+struct CheckReclaimResponse {
+  // The row shows that the inode was open for reading too. From feature version 5.
+  bool was_readable = false;
+};
+
 // Fails with NFS4ERR_IO if share_access includes writing and the ReclaimTable lacks `inode`. It may
 // follow the CompleteReclaimRequest of another mount of the machine, and then fails with
 // NFS4ERR_NO_GRACE only if that can lift no fence. From feature version 4.
 struct CheckReclaimRequest {
   static constexpr MethodId kMethod{600};
-  using Response = rpc::Empty;
+  using Response = CheckReclaimResponse;
 
   SessionId client;
   InodeId inode;
@@ -328,6 +333,9 @@ struct HoldQuery {
   RequestId open_id;
   // The client has also removed the inode. From feature version 5.
   bool is_temporary_file = false;
+  // Another session of the same home shard that has removed the inode. It may be a later client of
+  // the same machine. From feature version 5.
+  SessionId other_remover;
 };
 
 // Returns each inode that its client open_id.session has open, or may still open with open_id, and

@@ -347,7 +347,11 @@ Task<Result<std::vector<InodeId>>> OpenTable::handle_request(FindHeldInodesReque
   co_return co_await leader_.get_leadership().execute_step(
       [&](storage::View& view) -> Result<std::vector<InodeId>> {
         std::vector<InodeId> inodes;
-        for (const auto& [inode, id, is_temporary_file] : request.queries) {
+        for (const auto& [inode, id, is_temporary_file, other_remover] : request.queries) {
+          if (ended_boots_.is_inode_held_for(other_remover, inode)) {
+            inodes.push_back(inode);
+            continue;
+          }
           if (!registry_.is_session_live(view, id.session)) {
             if (is_temporary_file && reclaims_.is_inode_held(inode)) inodes.push_back(inode);
             continue;

@@ -8,6 +8,14 @@ namespace {
 
 constexpr size_t kReclaimRowsPerErasureStep = 512;
 
+// The end time, and whether the inode was open for reading. A row has only the time otherwise.
+using RowValue = std::pair<WallTime, bool>;
+
+RowValue decode_row_value(const Bytes& value) {
+  const Result<RowValue> decoded = decode_value<RowValue>(value);
+  return decoded ? *decoded : RowValue(storage::decode_row<WallTime>(value), false);
+}
+
 }  // namespace
 
 ReclaimTable::RowId ReclaimTable::make_state_row_id(BootId boot, const NfsStateId& state) {
@@ -18,7 +26,7 @@ ReclaimTable::RowId ReclaimTable::make_state_row_id(BootId boot, const NfsStateI
 Task<Status> ReclaimTable::load_index() {
   return leader_.visit_table(Table::kNfsReclaimableOpen, [this](const storage::Row& row) {
     index_row({Key::parse_integer(row.key, 0), Key::parse_integer(row.key, 1)},
-              storage::decode_row<WallTime>(row.value));
+              decode_row_value(row.value).first);
   });
 }
 
@@ -29,7 +37,7 @@ void ReclaimTable::index_row(RowId id, WallTime end_time) {
   holds_.emplace(id.member, id.group);
 }
 
-void ReclaimTable::add_row(storage::View& view, RowId id) {
+void ReclaimTable::add_row(storage::View& view, RowId id, bool is_readable) {
   const session::Options& options = leader_.get_options().sessions;
   const auto group = end_times_by_group_.find(id.group);
   const bool has_group = group != end_times_by_group_.end();
@@ -41,7 +49,11 @@ void ReclaimTable::add_row(storage::View& view, RowId id) {
   }
   const WallTime end_time = leader_.get_time();
   index_row(id, end_time);
-  view.put_row(make_row_key(id), end_time);
+  if (is_readable) {
+    view.put_row(make_row_key(id), RowValue(end_time, true));
+  } else {
+    view.put_row(make_row_key(id), end_time);
+  }
 }
 
 void ReclaimTable::erase_row(storage::View& view, RowId id) {
@@ -56,8 +68,8 @@ void ReclaimTable::erase_row(storage::View& view, RowId id) {
   view.erase_row(make_row_key(id));
 }
 
-void ReclaimTable::add_inode(storage::View& view, BootId boot, InodeId inode) {
-  add_row(view, {boot.value, inode.value});
+void ReclaimTable::add_inode(storage::View& view, BootId boot, InodeId inode, bool is_readable) {
+  add_row(view, {boot.value, inode.value}, is_readable);
 }
 
 void ReclaimTable::erase_inode(storage::View& view, BootId boot, InodeId inode) {
@@ -70,6 +82,11 @@ void ReclaimTable::fence_state(storage::View& view, BootId boot, const NfsStateI
 
 bool ReclaimTable::contains_inode(storage::View& view, BootId boot, InodeId inode) {
   return view.get_value(make_row_key({boot.value, inode.value})).has_value();
+}
+
+bool ReclaimTable::is_inode_readable(storage::View& view, BootId boot, InodeId inode) {
+  const auto value = view.get_value(make_row_key({boot.value, inode.value}));
+  return value && decode_row_value(*value).second;
 }
 
 bool ReclaimTable::is_state_fenced(storage::View& view, BootId boot, const NfsStateId& state) {

@@ -38,10 +38,11 @@ class ReclaimTable {
 
   // These three are parts of a step, after its last read. At the client's limit no row is added,
   // and at the shard's limit the oldest is erased.
-  void add_inode(storage::View& view, BootId boot, InodeId inode);
+  void add_inode(storage::View& view, BootId boot, InodeId inode, bool is_readable);
   void erase_inode(storage::View& view, BootId boot, InodeId inode);
   void fence_state(storage::View& view, BootId boot, const NfsStateId& state);
   static bool contains_inode(storage::View& view, BootId boot, InodeId inode);
+  static bool is_inode_readable(storage::View& view, BootId boot, InodeId inode);
   static bool is_state_fenced(storage::View& view, BootId boot, const NfsStateId& state);
   // True if the last client of `boot` that had `inode` open for writing also had a lock on it.
   static bool has_lost_lock(storage::View& view, BootId boot, InodeId inode);
@@ -52,6 +53,9 @@ class ReclaimTable {
   // True if a machine with a row of `inode` may still need it. The next leader forgets end_hold,
   // which only prolongs the life of a removed file.
   [[nodiscard]] bool is_inode_held(InodeId inode) const;
+  [[nodiscard]] bool has_hold(BootId boot, InodeId inode) const {
+    return holds_.contains({inode.value, boot.value});
+  }
   void end_hold(BootId boot, InodeId inode) { holds_.erase({inode.value, boot.value}); }
 
   // Erases the rows whose client ended more than nfs_reclaim_timeout ago.
@@ -69,7 +73,7 @@ class ReclaimTable {
   static RowId make_state_row_id(BootId boot, const NfsStateId& state);
   static Key make_row_key(RowId id) { return {Table::kNfsReclaimableOpen, id.group, id.member}; }
   void index_row(RowId id, WallTime end_time);
-  void add_row(storage::View& view, RowId id);
+  void add_row(storage::View& view, RowId id, bool is_readable = false);
   void erase_row(storage::View& view, RowId id);
 
   LeaderContext& leader_;

@@ -260,9 +260,13 @@ Task<Result<std::vector<InodeId>>> OrphanReclaimer::exclude_files_held_by_creato
       if (!row || !row->creating_open) return std::nullopt;
       const auto [client, slot, sequence] = *row->creating_open;
       const auto orphan = view.get_row<OrphanRow>(Key(Table::kOrphan, inode.value));
+      const SessionId remover = keeps_temporary_files && orphan ? orphan->remover : SessionId();
+      const bool is_other_remover =
+          remover != client && get_home_shard(remover) == get_home_shard(client);
       return nfs::HoldQuery{inode,
                             {client, slot, sequence},
-                            keeps_temporary_files && orphan && orphan->remover == client};
+                            remover == client,
+                            is_other_remover ? remover : SessionId()};
     };
     CO_ASSIGN_OR_RETURN(const auto query,
                         co_await leader_.get_leadership().evaluate_step(make_query));

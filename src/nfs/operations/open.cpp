@@ -136,12 +136,13 @@ class OpenExecution {
       co_return make_error(NfsStatus::kNoGrace);
     const bool fences_opens = has_feature_version_5();
     // A row may expire before a resend.
-    const Result<rpc::Empty> recorded =
+    const Result<home::CheckReclaimResponse> recorded =
         co_await compound_.record_first_result(co_await compound_.call_home(
             home::CheckReclaimRequest{compound_.get_client(), inode, mode_.access, fences_opens}));
     if (!fences_opens || !has_nfs_status(recorded, NfsStatus::kIoError))
       CO_RETURN_IF_ERROR(recorded);
     is_reclaim_recorded_ = recorded.has_value();
+    was_readable_ = recorded && recorded->was_readable;
     co_return Status();
   }
 
@@ -303,7 +304,8 @@ class OpenExecution {
     }
     if (requests_change() && !is_reclaim_recorded_)
       RETURN_IF_ERROR(compound_.check_access(attributes, kAccessWrite));
-    if ((mode_.access & kNfsShareRead) == 0 || compound_.check_access(attributes, kAccessExecute))
+    if ((mode_.access & kNfsShareRead) == 0 || was_readable_ ||
+        compound_.check_access(attributes, kAccessExecute))
       return {};
     return compound_.check_access(attributes, kAccessRead);
   }
@@ -388,6 +390,7 @@ class OpenExecution {
   std::optional<uint64_t> counter_before_;
   bool is_own_creation_ = false;
   bool is_reclaim_recorded_ = false;
+  bool was_readable_ = false;
 };
 
 }  // namespace

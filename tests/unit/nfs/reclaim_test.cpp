@@ -154,7 +154,7 @@ TEST_F(NfsReclaim, ModeOfAnOpenFileDoesNotPreventItsReclaim) {
   };
   set_mode(nfs_.run_compound(PutRootHandleOperation(), GetHandleOperation()).get_result(), 0777);
   nfs_.user = kOwner;
-  OpenedFile file = nfs_.open_file("file");
+  OpenedFile file = nfs_.open_file("file", kNfsShareWrite);
   set_mode(file.handle, 0);
   evict_client();
   nfs_.start_reclaim();
@@ -167,6 +167,19 @@ TEST_F(NfsReclaim, ModeOfAnOpenFileDoesNotPreventItsReclaim) {
   EXPECT_EQ(reclaim_file(file, kNfsShareBoth, "other user"), NfsStatus::kAccessDenied);
   EXPECT_EQ(reclaim_file(file, kNfsShareRead, "other user"), NfsStatus::kAccessDenied);
   EXPECT_EQ(reclaim_file(file, kNfsShareWrite, "other user"), NfsStatus::kOk);
+}
+
+// Linux reclaims each access mode separately, and fails all descriptors if one is refused.
+TEST_F(NfsReclaim, OpenForReadingAndWritingOutlastsAChangeOfMode) {
+  OpenedFile file = nfs_.open_file("file");
+  ASSERT_TRUE(
+      is_ok(native_.run_task(session_.set_attributes({.inode = file.state.inode, .mode = 0600}))));
+  evict_client();
+  nfs_.start_reclaim();
+  restart_all_nodes();
+  nfs_.user = 1000;
+  EXPECT_EQ(reclaim_and_write(file), NfsStatus::kOk);
+  EXPECT_EQ(reclaim_file(file, kNfsShareRead), NfsStatus::kOk);
 }
 
 // Linux keeps the old state id of an open whose reclaim has timed out, and opens the file anew
@@ -336,6 +349,17 @@ TEST_F(NfsReclaim, LocksBeyondTheRowLimitsFenceTheirFiles) {
   EXPECT_EQ(reclaim_and_write(unlocked), NfsStatus::kOk);
 }
 
+// The check is expected to fail, because no row tells this file from the locked ones.
+TEST_F(NfsReclaim, KnownIssueMachineWithManyLocksKeepsAnUnlockedFileAfterTheTimeout) {
+  OpenedFile unlocked = nfs_.open_file("unlocked");
+  for (size_t index = 0; index < 65; ++index) lock_file(nfs_.open_file(std::to_string(index)));
+  evict_client();
+  simulator_.run_for(kReclaimTimeout + 1min);
+  nfs_.start_reclaim();
+  const NfsStatus status = reclaim_and_write(unlocked);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, NfsStatus::kOk), "status");
+}
+
 TEST_F(NfsReclaim, ForgottenMachineIsFenced) {
   OpenedFile locked = nfs_.open_file("locked");
   lock_file(locked);
@@ -411,6 +435,21 @@ TEST_F(NfsReclaim, RemovedOpenFileOutlastsAnExpiry) {
   nfs_.close_file(file);
   simulator_.run_for(2min);
   EXPECT_FALSE(has_inode(file));
+}
+
+TEST_F(NfsReclaim, FileRemovedBetweenTwoExpiriesOutlastsTheSecond) {
+  OpenedFile file = nfs_.open_file("temporary");
+  nfs_.write_file(file, 0, "synced");
+  evict_client();
+  nfs_.start_session();
+  ASSERT_EQ(reclaim_file(file), NfsStatus::kOk);
+  ASSERT_EQ(nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{"temporary"}).status,
+            NfsStatus::kOk);
+  evict_client();
+  simulator_.run_for(2min);
+  nfs_.start_reclaim();
+  ASSERT_EQ(reclaim_file(file), NfsStatus::kOk);
+  EXPECT_EQ(nfs_.read_file(file), "synced");
 }
 
 TEST_F(NfsReclaim, OnlyATemporaryFileIsKeptAndOnlyUntilTheTimeout) {
