@@ -68,4 +68,7 @@ Each unlock of a whole file reads the attributes first. A killed caller makes ot
 The tester's script had 4,080 zeros in 5 of 5 rounds, and now has none.
 `nfs_lock_holder_uses_old_size.py` withheld a reply until the lock had returned, which now waits for that reply. It keeps those steps for the lock of a range, and delays the reply by 2 s for the whole file.
 
+**The first version** never refreshed an empty file, to spare `open` with `O_TRUNC`. A new tester (a model) showed that a client which had seen the file grow then missed its truncation to 0.
+The exception is deleted, and such an `open` records the counter of its own truncation. `EmptyFileIsRefreshedOnlyAfterATruncationByAnotherClient` fails with the exception.
+
 **Remains.** The holder of a range still reads the zeros (`zeroed_range`), and stores them only if it writes them itself or writes after its unlock. A size that a writer without a lock sets while the machine holds the lock counts as known.

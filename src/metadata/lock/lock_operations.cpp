@@ -27,8 +27,7 @@ bool is_size_current(const CachedSize& cached, const InodeRow& row,
                      const LockReservations::Claim* claim) {
   if (claim != nullptr && cached.change_counter >= claim->change_counter) return true;
   // The client may have learned another size in between.
-  return cached.size == row.size &&
-         (row.size == 0 || cached.change_counter >= row.shrunk_change_counter);
+  return cached.size == row.size && cached.change_counter >= row.shrunk_change_counter;
 }
 
 // Sets released.type to LockStore::Change::released_type.

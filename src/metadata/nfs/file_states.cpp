@@ -60,11 +60,10 @@ SizeRefresh get_size_refresh(const FileStates& states, uint32_t open_number) {
   return refresh == states.size_refreshes.end() ? SizeRefresh{open_number} : *refresh;
 }
 
-// With the size 0, the change counter has no effect.
 void store_size_refresh(FileStates& states, const SizeRefresh& refresh) {
   std::erase_if(states.size_refreshes,
                 [&](const SizeRefresh& other) { return other.open_number == refresh.open_number; });
-  if (refresh.cached_size.size != 0 || refresh.phase != SizeRefresh::Phase::kIdle)
+  if (refresh.cached_size.change_counter != 0 || refresh.phase != SizeRefresh::Phase::kIdle)
     states.size_refreshes.push_back(refresh);
 }
 

@@ -315,6 +315,14 @@ class OpenExecution {
                                                                       is_own_creation_ ? 1 : 0);
   }
 
+  // The default describes a new, empty file, and takes no space in the open's row. A truncation is
+  // the next change or a later one.
+  [[nodiscard]] CachedSize predict_cached_size(const Attributes& found) const {
+    if (is_own_creation_ && changes_.size.value_or(found.size) == 0) return {};
+    if (changes_.size) return {*changes_.size, found.change_counter + 1};
+    return {found.size, found.change_counter};
+  }
+
   // A failure is logged too if another copy of the request may succeed, before or after this one.
   Task<Result<home::AddOpenResponse>> log_open(const Result<Attributes>& found,
                                                InodeId export_root) {
@@ -340,8 +348,7 @@ class OpenExecution {
             (mode_.access & kNfsShareWrite) != 0 && !request.is_reclaim;
         request.truncates = changes_.size.has_value();
       }
-      if (compound_.refreshes_sizes())
-        request.cached_size = {changes_.size.value_or(found->size), found->change_counter};
+      if (compound_.refreshes_sizes()) request.cached_size = predict_cached_size(*found);
       co_return co_await compound_.call_home(request);
     }
     if (is_transient(found.error().code) || (!compound_.may_be_resend() && !changes_.size)) {

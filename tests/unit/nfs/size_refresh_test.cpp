@@ -74,6 +74,24 @@ TEST_F(NfsSizeRefresh, SizeThatHasReturnedToItsValueIsRefreshed) {
   refresh_size();
 }
 
+TEST_F(NfsSizeRefresh, EmptyFileIsRefreshedOnlyAfterATruncationByAnotherClient) {
+  const std::string zero_size = encode_xdr(uint64_t{0});
+  OpenOperation open = NfsClient::make_open("file");
+  open.owner = open_.owner;
+  open.attributes = {{Attribute::kSize}, zero_size};
+  nfs_.close_file(file_);
+  file_.state = nfs_.run_compound(PutRootHandleOperation(), open).get_result().state;
+  for (int round = 0; round < 2; ++round) {
+    const auto lock = lock_file();
+    ASSERT_EQ(lock.status, NfsStatus::kOk);
+    nfs_.run_compound(handle_, UnlockOperation{.state = lock.get_result()});
+  }
+  change_natively({.size = 6000});
+  change_natively({.size = 0});
+  refresh_size();
+  EXPECT_EQ(lock_file().status, NfsStatus::kOk);
+}
+
 TEST_F(NfsSizeRefresh, OwnAppendsUnderTheLockAndOtherChangesNeedNoRefresh) {
   change_natively({.mode = 0667});
   for (uint64_t offset = 6; offset < 9; ++offset) {
