@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "controller/map_epoch.h"
+
 namespace reelfs::controller {
 namespace {
 
@@ -44,7 +46,8 @@ bool is_recovered_to_minority(const ShardInfo& shard, Term term,
 void update_former_replica_sets(const ClusterMap& previous, ClusterMap& map,
                                 const StatusFinder& find_status) {
   // The lost nodes of a forced recovery never report again.
-  if (map.feature_version < kFeatureVersion5 || map.recovery_nonce != previous.recovery_nonce) {
+  if (map.feature_version < kFeatureVersion5 || map.recovery_nonce != previous.recovery_nonce ||
+      map.version.value / kMapVersionsPerEpoch != previous.version.value / kMapVersionsPerEpoch) {
     map.former_replica_sets.clear();
     return;
   }

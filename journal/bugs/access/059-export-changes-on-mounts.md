@@ -23,4 +23,4 @@ because it cannot recognize that call's last getattr. I did not try that. Copies
 `access` stays wrong after a change to read-only if the call is not decoded. A supplementary group 0 alone causes no refresh.
 
 **Later: supplementary group 0** (K59). Such a caller now causes the refresh too, when its groups are read. `RootSquashingAppliesToTheCachedFilesOfSupplementaryGroupZero` shows it.
-Its first version passed without the fix, because the kernel cache's check of the export also refreshes the flag every few seconds. It now mounts without that cache.
+Its first version passed without the fix, because the kernel cache's check of the export also refreshes the flag every few seconds. It now mounts without that cache, and fails without the fix.

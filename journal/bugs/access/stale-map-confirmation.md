@@ -33,7 +33,10 @@ and `DeletionOfASnapshotOutlastsTheLeaseOfASilentNode`. The first passed at firs
 `FormerReplicaSetsTest` and `FormerReplicasTest` need the new field, so they were not run without it. No test makes real nodes vote for their replacement without getting its map.
 
 Two older tests failed, because the change moved random numbers. `LeaderThatAcceptsNoNewConnectionResigns` assumed that all connections become idle, although the client's periodic query of the revocations reopens some.
-`RecoveryRestartsShardsFromTheLastReplica` read through a session that the recovery ends. Each now starts a new client.
+`RecoveryRestartsShardsFromTheLastReplica` read through a session that the recovery ends. Each now starts a new client. With the resignation disabled, the first still fails.
+
+The first version kept the former set of a controller that had lost every replica, if no metadata shard was recovered with it. The commands would then have failed until the lost nodes were replaced.
+`ForcedRecoveryOfOnlyTheControllerDiscardsTheSets` failed before a new epoch of map versions discarded the sets.
 
 **Cost.** Every node that serves requests polls its peers once per second, and an idle one delays its first request by a round trip. A node that reaches neither the controller nor a majority of one of its shards serves no client.
 With a silent node, both commands take 2.2 s longer. Without a majority of some shard they fail, with the change stored. The map has a new field from feature version 5.

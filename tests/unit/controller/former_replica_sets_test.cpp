@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/map_epoch.h"
+
 namespace reelfs::controller {
 namespace {
 
@@ -48,6 +50,14 @@ TEST_F(FormerReplicaSetsTest, AnotherOrderIsTheSameSet) {
 TEST_F(FormerReplicaSetsTest, ForcedRecoveryDiscardsTheSets) {
   replace_first_replica();
   change_map([](ClusterMap& map) { ++map.recovery_nonce; });
+  EXPECT_THAT(map_.former_replica_sets, testing::IsEmpty());
+}
+
+TEST_F(FormerReplicaSetsTest, ForcedRecoveryOfOnlyTheControllerDiscardsTheSets) {
+  change_map([](ClusterMap& map) {
+    map.controller.replicas.front() = NodeId(3);
+    map.version = MapVersion(kMapVersionsPerEpoch);
+  });
   EXPECT_THAT(map_.former_replica_sets, testing::IsEmpty());
 }
 
