@@ -10,6 +10,7 @@ namespace reelfs::metadata::snapshot {
 namespace {
 
 constexpr size_t kInodeKeySize = 1 + sizeof(uint64_t);
+constexpr size_t kMaximumPageRowCount = 1024;
 
 Table get_table(std::string_view key) { return static_cast<Table>(key.front()); }
 InodeId get_key_inode(std::string_view key) { return InodeId(Key::parse_integer(key, 0)); }
@@ -55,7 +56,8 @@ std::optional<Bytes> load_value_at(storage::View& view, std::string_view key, Sn
   return rows.empty() ? view.get_value(key) : HistoryRow::parse_row(rows.front()).value;
 }
 
-// Returns the values of the first keys from `begin` on, and advances `begin` past them.
+// Returns the values of the first keys from `begin` on, and advances `begin` past them. A key that
+// was erased before `epoch` is included without a value.
 std::map<std::string, std::optional<Bytes>> load_page_at(storage::View& view, std::string& begin,
                                                          const std::string& end,
                                                          SnapshotEpoch epoch, size_t limit) {
@@ -63,9 +65,15 @@ std::map<std::string, std::optional<Bytes>> load_page_at(storage::View& view, st
   const auto history_rows =
       view.scan_rows(make_history_prefix(begin), make_history_prefix(end), limit);
   std::map<std::string, std::optional<Bytes>> values;
+  std::vector<std::string> earlier_keys;
   for (const storage::Row& row : history_rows) {
+    record_coverage("snapshot.history_row_scanned");
     HistoryRow parsed = HistoryRow::parse_row(row);
-    if (parsed.epoch >= epoch) values.try_emplace(std::move(parsed.key), std::move(parsed.value));
+    if (parsed.epoch >= epoch) {
+      values.try_emplace(std::move(parsed.key), std::move(parsed.value));
+    } else {
+      earlier_keys.push_back(std::move(parsed.key));
+    }
   }
   std::string last_key = current_rows.size() == limit ? current_rows.back().key : end;
   if (history_rows.size() == limit) {
@@ -75,6 +83,7 @@ std::map<std::string, std::optional<Bytes>> load_page_at(storage::View& view, st
     last_key = std::min(last_key, key);
   }
   for (const storage::Row& row : current_rows) values.try_emplace(row.key, row.value);
+  for (std::string& key : earlier_keys) values.try_emplace(std::move(key));
   values.erase(values.upper_bound(last_key), values.end());
   // No epoch begins with this byte, so the history of last_key is skipped too.
   begin = last_key + '\xff';
@@ -155,8 +164,11 @@ std::vector<storage::Row> History::scan_virtual_rows(storage::View& view, std::s
           ? assign_key_tag(end, {})
           : std::string(Key(table, get_key_inode(live_begin).value).get_prefix_end());
   std::vector<storage::Row> rows;
-  while (rows.size() < limit && live_begin < live_end) {
-    for (auto& [key, value] : load_page_at(view, live_begin, live_end, snapshot->epoch, limit)) {
+  // Each page that is not cached restarts the step, so the pages grow while they have no rows.
+  for (size_t page_size = limit; rows.size() < limit && live_begin < live_end;
+       page_size = std::max(limit, std::min(4 * page_size, kMaximumPageRowCount))) {
+    for (auto& [key, value] :
+         load_page_at(view, live_begin, live_end, snapshot->epoch, page_size)) {
       value = tag_value(table, std::move(value), *snapshot);
       if (value && rows.size() < limit)
         rows.push_back({assign_key_tag(key, snapshot->tag), std::move(*value)});

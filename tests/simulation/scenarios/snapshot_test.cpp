@@ -229,6 +229,29 @@ TEST_F(SnapshotTest, DiffWaitsForTheListingOfADirectoryThatWasFilledLater) {
 }
 
 // The check is expected to fail: a snapshot keeps the rows of a file that awaits its reclamation.
+TEST_F(SnapshotTest, PageOfAnEmptiedDirectoryScansLittleOfItsHistory) {
+  // The directory splits, and its first partition keeps about 20 of them.
+  constexpr size_t kFileCount = 640;
+  constexpr uint32_t kEntryLimit = 1;
+  const InodeId directory = client_.create_directory(kRootInode, "d");
+  for (size_t index = 0; index < kFileCount; ++index)
+    client_.create_file(directory, std::to_string(index));
+  ASSERT_TRUE(is_ok(create_snapshot("full")));
+  for (size_t index = 0; index < kFileCount; ++index) {
+    EXPECT_TRUE(is_ok(client_.run_task(
+        session_.call(RemoveRequest{.entry = {directory, std::to_string(index)}}))));
+  }
+  ASSERT_TRUE(is_ok(create_snapshot("empty")));
+  const metadata::ListPartitionRequest request{
+      {.directory = resolve_path("/.snapshot/empty/d").value().inode, .entry_limit = kEntryLimit}};
+  const uint64_t initial_count = get_coverage("snapshot.history_row_scanned");
+  EXPECT_TRUE(is_ok(simulator_.run_task(cluster_.get_admin_connection().get_router().call_leader(
+      get_home_shard(directory), request))));
+  EXPECT_LT(get_coverage("snapshot.history_row_scanned") - initial_count, 5 * kEntryLimit);
+  EXPECT_EQ(client_.run_task(read_tree("/.snapshot/empty")).value().size(), 0);
+  EXPECT_EQ(client_.run_task(read_tree("/.snapshot/full")).value().size(), kFileCount);
+}
+
 TEST_F(SnapshotTest, KnownIssueHoldsNoFileThatWasRemovedJustBeforeIt) {
   client_.create_file(kRootInode, "cache");
   ASSERT_TRUE(
