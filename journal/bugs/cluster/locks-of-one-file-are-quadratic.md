@@ -35,3 +35,10 @@ With 100 runnable threads on 32 cores, the exclusive lock of 8,000 sessions stil
 
 **Remains.** A call rewrites all locks that its own session has on the file. Each waiter still polls once per second, and one whose poll ends between two holders logs a refusal:
 with 8,000 waiters, about 14,700 of 31,400 lock requests were such refusals.
+
+## Fewer polls
+
+A waiter that finds another holder after four polls in a row knows that others wait too. It then pauses before each poll, for a random time whose limit grows by 0.5 s up to 4 s, until it sees one holder twice.
+
+In `LongQueuePollsLessThanOncePerSecondAndKeepsTheLockBusy`, 200 waiters hold a lock for 200 ms each. Without the pauses they cause 8,430 tests, and the test's limit is 5,333. The rate of 8,000 real clients was not measured again.
+The cost is that the last waiters of a long queue can get the lock up to 4 s late. NFS waiters are unchanged.

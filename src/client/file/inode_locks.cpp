@@ -10,6 +10,11 @@ namespace reelfs::client {
 namespace {
 
 constexpr Duration kLockPollTimeout = 1s;
+// While a lock passes from holder to holder, other waiters exist, and their polls delay it. Each
+// further holder adds this much to the longest pause between two polls.
+constexpr Duration kPollDelayPerHolder = 500ms;
+constexpr int kHolderChangesWithoutDelay = 3;
+constexpr Duration kMaximumPollDelay = 4s;
 constexpr Duration kReleaseRetryInterval = 2s;
 
 bool has_same_owner(const FileLock& left, const FileLock& right) {
@@ -45,6 +50,19 @@ Task<Status> InodeLocks::QueuedRequest::wait_until_oldest() {
     co_await interruption_.waiters_.wait();
   }
   co_return Status();
+}
+
+void InodeLocks::QueuedRequest::record_conflict(const FileLock& conflict) {
+  const bool has_changed = last_conflict_ && (last_conflict_->session != conflict.session ||
+                                              last_conflict_->owner != conflict.owner);
+  holder_change_count_ = has_changed ? holder_change_count_ + 1 : 0;
+  last_conflict_ = conflict;
+}
+
+Duration InodeLocks::QueuedRequest::choose_poll_delay() const {
+  const Duration limit = std::min(
+      (holder_change_count_ - kHolderChangesWithoutDelay) * kPollDelayPerHolder, kMaximumPollDelay);
+  return limit > Duration() ? Duration(get_loop().generate_random() % limit.count()) : Duration();
 }
 
 InodeLocks::QueuedRequest* InodeLocks::find_oldest_request(const FileLock& lock) {
@@ -86,9 +104,12 @@ Task<Result<std::optional<FileLock>>> InodeLocks::test_lock(FileLock lock, Durat
 }
 
 Task<Status> InodeLocks::wait_for_release(FileLock lock, Interruption& interruption) {
+  QueuedRequest& request = *std::ranges::find_if(queue_, [&](const QueuedRequest& queued) {
+    return &queued.interruption_ == &interruption && queued.lock_ == lock;
+  });
   std::optional<Status> outcome;
   TaskScope scope;
-  scope.spawn_task(poll_until_released(lock, outcome, interruption.waiters_));
+  scope.spawn_task(poll_until_released(request, outcome));
   while (!interruption.is_requested()) {
     if (outcome) co_return std::move(*outcome);
     co_await interruption.waiters_.wait();
@@ -261,17 +282,20 @@ void InodeLocks::apply_change(HeldRange change) {
   }
 }
 
-Task<> InodeLocks::poll_until_released(FileLock lock, std::optional<Status>& outcome,
-                                       WaitList& waiters) {
+Task<> InodeLocks::poll_until_released(QueuedRequest& request, std::optional<Status>& outcome) {
   while (!outcome) {
-    auto conflict = co_await test_lock(lock, kLockPollTimeout);
+    if (const Duration delay = request.choose_poll_delay(); delay > Duration())
+      co_await sleep_for(delay);
+    auto conflict = co_await test_lock(request.lock_, kLockPollTimeout);
     if (!conflict) {
       outcome = make_error(std::move(conflict.error()));
     } else if (!*conflict) {
       outcome = Status();
+    } else {
+      request.record_conflict(**conflict);
     }
   }
-  waiters.notify_all();
+  request.interruption_.waiters_.notify_all();
 }
 
 }  // namespace reelfs::client

@@ -40,9 +40,16 @@ class InodeLocks {
    private:
     friend class InodeLocks;
 
+    void record_conflict(const FileLock& conflict);
+    // Returns the time until the next poll. It is 0 unless the lock keeps passing to other waiters.
+    [[nodiscard]] Duration choose_poll_delay() const;
+
     InodeLocks& locks_;
     FileLock lock_;
     Interruption& interruption_;
+    std::optional<FileLock> last_conflict_;
+    // The consecutive polls after which the lock had another holder.
+    int holder_change_count_ = 0;
   };
 
   explicit InodeLocks(OpenInode& inode) : inode_(inode) {}
@@ -51,7 +58,8 @@ class InodeLocks {
   Task<Result<std::optional<FileLock>>> set_lock(const OpenFile* file, FileLock lock,
                                                  LockGrantHandler on_grant);
   Task<Result<std::optional<FileLock>>> test_lock(FileLock lock, Duration wait_timeout = {});
-  // Returns when `lock` has no conflict, or kInterrupted.
+  // Returns when `lock` has no conflict, or kInterrupted. Requires a QueuedRequest with
+  // `interruption`.
   Task<Status> wait_for_release(FileLock lock, Interruption& interruption);
   // A release that is refused returns the error, and is repeated until the session ends.
   Task<Status> release_owner(LockFamily family, LockOwnerId owner,
@@ -103,7 +111,7 @@ class InodeLocks {
   Task<Result<std::optional<FileLock>>> send_change(FileLock lock);
   // Mirrors a change that the shard has applied.
   void apply_change(HeldRange change);
-  Task<> poll_until_released(FileLock lock, std::optional<Status>& outcome, WaitList& waiters);
+  Task<> poll_until_released(QueuedRequest& request, std::optional<Status>& outcome);
 
   OpenInode& inode_;
   // Those of one owner and family are disjoint, apart from a request without a reply.

@@ -9,8 +9,11 @@ namespace reelfs::metadata::file {
 namespace {
 
 constexpr size_t kMaximumLocksInSharedRow = 32;
-// About 100 bytes each.
-constexpr size_t kMaximumCachedLockCount = size_t{1} << 18;
+// A reload costs milliseconds, so a cache that was smaller than the locks in use would saturate the
+// lane. Above this multiple of the lock limit of one inode, only the idle inodes are evicted. A
+// lock takes about 100 bytes.
+constexpr size_t kEvictionThresholdFactor = 16;
+constexpr Duration kEvictionInterval = 5min;
 
 }  // namespace
 
@@ -71,18 +74,30 @@ std::shared_ptr<const HeldLocks> LockStore::load_held_locks(storage::View& view,
 
 std::shared_ptr<HeldLocks> LockStore::load_divided_locks(storage::View& view, InodeId inode,
                                                          const DividedLocksRow& division) {
-  if (cached_lock_count_ > kMaximumCachedLockCount) {
-    cache_.clear();
-    cached_lock_count_ = 0;
-  }
   const auto cached = cache_.find(inode);
-  if (cached != cache_.end() && cached->second.version == division.version)
+  if (cached != cache_.end() && cached->second.version == division.version) {
+    cached->second.was_used = true;
     return cached->second.locks;
+  }
+  evict_idle_inodes();
   erase_cached_locks(inode);
   auto locks = std::make_shared<HeldLocks>(inode, load_all_locks(view, inode));
   cached_lock_count_ += locks->get_lock_count();
   cache_[inode] = {division.version, locks};
   return locks;
+}
+
+void LockStore::evict_idle_inodes() {
+  const TimePoint now = get_loop().get_time();
+  const size_t threshold =
+      kEvictionThresholdFactor * leader_.get_options().files.lock_limit_per_inode;
+  if (cached_lock_count_ <= threshold || now < next_eviction_time_) return;
+  next_eviction_time_ = now + kEvictionInterval;
+  std::vector<InodeId> idle_inodes;
+  for (auto& [inode, cached] : cache_) {
+    if (!std::exchange(cached.was_used, false)) idle_inodes.push_back(inode);
+  }
+  for (const InodeId inode : idle_inodes) erase_cached_locks(inode);
 }
 
 void LockStore::store_changed_row(storage::View& view, SessionId session, InodeId inode,

@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "base/time.h"
 #include "metadata/lock/lock_index.h"
 #include "metadata/lock/lock_rows.h"
 
@@ -63,6 +64,8 @@ class LockStore {
   struct CachedLocks {
     uint64_t version = 0;
     std::shared_ptr<HeldLocks> locks;
+    // Since the last eviction.
+    bool was_used = true;
   };
 
   std::shared_ptr<HeldLocks> load_divided_locks(storage::View& view, InodeId inode,
@@ -70,11 +73,13 @@ class LockStore {
   // `old_locks` are those that `row` had when it was loaded.
   void store_changed_row(storage::View& view, SessionId session, InodeId inode,
                          const LockList& old_locks, LockRow& row);
+  void evict_idle_inodes();
   void erase_cached_locks(InodeId inode);
 
   LeaderContext& leader_;
   absl::flat_hash_map<InodeId, CachedLocks> cache_;
   size_t cached_lock_count_ = 0;
+  TimePoint next_eviction_time_ = TimePoint::min();
 };
 
 }  // namespace reelfs::metadata::file

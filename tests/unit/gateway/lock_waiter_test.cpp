@@ -1,4 +1,6 @@
+#include "client/file/open_file.h"
 #include "file_cluster_test.h"
+#include "runtime/wait_for_all.h"
 
 namespace reelfs::gateway {
 namespace {
@@ -97,6 +99,27 @@ CO_TEST_F(LockWaiterTest, UpgradeOvertakesAWaiterThatItsSharedLockBlocks) {
   EXPECT_TRUE(replies_[1].is_ready());
   EXPECT_FALSE((co_await replies_[1].get_value()).value());
   EXPECT_TRUE((co_await replies_[0].get_value()).value());
+}
+
+CO_TEST_F(LockWaiterTest, LongQueuePollsLessThanOncePerSecondAndKeepsTheLockBusy) {
+  constexpr Duration kHoldTime = 200ms;
+  constexpr Duration kQueueDuration = kHoldTime * static_cast<int64_t>(kWaiterCount);
+  const InodeId inode = co_await create_file();
+  const auto hold_lock = [&]() -> Task<> {
+    const auto session = (co_await client::Session::create_session(client_)).value();
+    const auto file =
+        (co_await session->open_file({}, inode, {.access_mask = kAccessWrite})).value();
+    EXPECT_TRUE(is_ok(co_await file->wait_for_lock({.type = LockType::kExclusive})));
+    co_await sleep_for(kHoldTime);
+    EXPECT_TRUE(is_ok(co_await file->close_file()));
+  };
+  std::vector<Task<>> holders;
+  while (holders.size() < kWaiterCount) holders.push_back(hold_lock());
+  const Duration start_time = simulator_.get_time();
+  co_await wait_for_all(std::move(holders));
+  EXPECT_LT((simulator_.get_time() - start_time) / 1ms, (kQueueDuration + 5s) / 1ms);
+  // The mean wait is half of kQueueDuration, and a poll of 1 s tests the lock twice.
+  EXPECT_LT(get_coverage_count("file.lock_tested"), kWaiterCount * (kQueueDuration / 1s) * 2 / 3);
 }
 
 CO_TEST_F(LockWaiterTest, ReleaseAnswersAllSharedWaiters) {
