@@ -1,6 +1,7 @@
 #include "rpc/call_table.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace reelfs::rpc {
 namespace {
@@ -14,9 +15,11 @@ constexpr Duration kMaximumCallTimeout = std::chrono::years(1);
 
 }  // namespace
 
-PendingCall::PendingCall(CallTable& table, Duration timeout)
+PendingCall::PendingCall(CallTable& table, MethodId method, Duration timeout)
     : table_(&table),
       id_(table.last_id_.get_next()),
+      method_(method),
+      may_extend_deadline_(timeout > 2 * CallTable::kResponseWindow),
       deadline_(table.loop_.get_time() + std::min(timeout, kMaximumCallTimeout)) {
   table.last_id_ = id_;
   table.calls_.push_back(*this);
@@ -49,6 +52,24 @@ void CallTable::fail_calls(const Error& error) {
   while (!calls_.empty()) calls_.front().complete_call(make_error(error));
 }
 
+void CallTable::record_response(MethodId method, CallId id) {
+  auto& [current, previous] = response_windows_[method];
+  if (const TimePoint now = loop_.get_time(); current.start_time <= now - kResponseWindow) {
+    previous = std::exchange(current, {now, id});
+  } else {
+    current.lowest_id = std::min(current.lowest_id, id);
+  }
+}
+
+void CallTable::extend_queued_call(PendingCall& call) const {
+  const auto windows = response_windows_.find(call.method_);
+  if (!call.may_extend_deadline_ || windows == response_windows_.end()) return;
+  for (const auto& [start_time, lowest_id] : windows->second) {
+    if (lowest_id < call.id_)
+      call.deadline_ = std::max(call.deadline_, start_time + 2 * kResponseWindow);
+  }
+}
+
 void CallTable::schedule_expiry(TimePoint deadline) {
   if (deadline >= expiry_time_) return;
   loop_.cancel_timer(expiry_timer_);
@@ -63,6 +84,7 @@ void CallTable::expire_calls() {
   TimePoint earliest_deadline = TimePoint::max();
   for (auto position = calls_.begin(); position != calls_.end();) {
     PendingCall& call = *position++;
+    if (call.deadline_ <= now) extend_queued_call(call);
     if (call.deadline_ <= now) {
       call.complete_call(make_error(ErrorCode::kTimeout));
     } else {

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <boost/intrusive/list.hpp>
 #include <optional>
 
@@ -17,7 +18,7 @@ class CallTable;
 // Lives in the frame of the calling task. It may outlive its table, and then never completes.
 class PendingCall : public boost::intrusive::list_base_hook<> {
  public:
-  PendingCall(CallTable& table, Duration timeout);
+  PendingCall(CallTable& table, MethodId method, Duration timeout);
   PendingCall(const PendingCall&) = delete;
   PendingCall& operator=(const PendingCall&) = delete;
   ~PendingCall();
@@ -36,6 +37,8 @@ class PendingCall : public boost::intrusive::list_base_hook<> {
 
   CallTable* table_;
   CallId id_;
+  MethodId method_;
+  bool may_extend_deadline_;
   TimePoint deadline_;
   std::optional<Result<Bytes>> outcome_;
   WaitList completion_;
@@ -43,8 +46,16 @@ class PendingCall : public boost::intrusive::list_base_hook<> {
 
 // One timer, set for the earliest deadline, serves all calls. A call that completes in time does
 // not touch it.
+//
+// A server starts the requests of one connection and method in order. While it answers earlier
+// ones, a call is therefore queued, and does not expire: the server would still run it, and each
+// resend would lengthen the queue (journal/performance/hot-directory-overload.md).
 class CallTable {
  public:
+  // A response extends the later calls of its method by one to two windows. That applies to calls
+  // whose timeout exceeds two windows.
+  static constexpr Duration kResponseWindow = 750ms;
+
   explicit CallTable(EventLoop& loop) : loop_(loop) {}
   CallTable(const CallTable&) = delete;
   CallTable& operator=(const CallTable&) = delete;
@@ -54,10 +65,18 @@ class CallTable {
   [[nodiscard]] PendingCall* find_call(CallId id) const;
   [[nodiscard]] bool is_empty() const { return calls_.empty(); }
   void fail_calls(const Error& error);
+  // The call `id` may have ended already.
+  void record_response(MethodId method, CallId id);
 
  private:
   friend class PendingCall;
 
+  struct ResponseWindow {
+    TimePoint start_time = TimePoint::min();
+    CallId lowest_id;
+  };
+
+  void extend_queued_call(PendingCall& call) const;
   void schedule_expiry(TimePoint deadline);
   void expire_calls();
 
@@ -65,6 +84,8 @@ class CallTable {
   CallId last_id_;
   boost::intrusive::list<PendingCall> calls_;
   absl::flat_hash_map<CallId, PendingCall*> calls_by_id_;
+  // The current window and the previous one.
+  absl::flat_hash_map<MethodId, std::array<ResponseWindow, 2>> response_windows_;
   TimerId expiry_timer_;
   TimePoint expiry_time_ = TimePoint::max();
 };

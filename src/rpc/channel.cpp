@@ -25,7 +25,7 @@ constexpr int kMaximumSilenceDoublings = 2;
 constexpr Duration kSlowPeerDuration = 2s;
 // Consensus has few connections and must resume soon after a partition, so its timeout is constant.
 constexpr int kSilenceTimeoutsPerConsensusConnection = 4;
-// Bounds ChannelEnvironment::waits_for_accepted_connections.
+// Bounds Channel::is_handshake_pending.
 constexpr Duration kAcceptedConnectionTimeout = 10s;
 constexpr Duration kMinimumReconnectDelay = 5ms;
 constexpr Duration kMaximumReconnectDelay = 100ms;
@@ -62,6 +62,11 @@ bool Channel::is_healthy() {
   return false;
 }
 
+bool Channel::is_handshake_pending() const {
+  return connection_ && !has_received_frame_ && connection_->is_accepted() &&
+         environment_.loop.get_time() - connect_time_ < kAcceptedConnectionTimeout;
+}
+
 void Channel::assume_health(bool is_peer_healthy) {
   if (!calls_.is_empty()) {
     if (!is_peer_healthy) silent_tick_count_ = kTicksPerSilenceTimeout << kMaximumSilenceDoublings;
@@ -76,7 +81,7 @@ void Channel::assume_health(bool is_peer_healthy) {
 }
 
 Task<Result<Bytes>> Channel::call_encoded(MethodId method, SplicedString frame, Duration timeout) {
-  PendingCall call(calls_, timeout);
+  PendingCall call(calls_, method, timeout);
   if (Status status = send_request(method, call.get_id(), std::move(frame)); !status) {
     // Suspending keeps a caller that retries from monopolizing the event loop.
     co_await sleep_for(kRejectionDelay);
@@ -123,6 +128,7 @@ Status Channel::send_frame(FrameHeader header, SplicedString frame) {
     if (failure_ && environment_.loop.get_time() < next_connect_time_) return make_error(*failure_);
     connection_ = environment_.network.connect_to(address_, lane_);
     connect_time_ = environment_.loop.get_time();
+    has_received_frame_ = false;
     connection_->start_receiving(
         {.on_frame = [this](const Bytes& received) { receive_frame(received); },
          .on_close = [this](const Error& cause) { handle_close(cause); },
@@ -171,6 +177,7 @@ void Channel::receive_frame(const Bytes& frame) {
     slow_answer_time_ = environment_.loop.get_time();
     if (environment_.on_late_answer) environment_.on_late_answer();
   }
+  has_received_frame_ = true;
   failure_.reset();
   reconnect_backoff_.reset();
   is_answer_expected_ = false;
@@ -187,6 +194,8 @@ void Channel::receive_frame(const Bytes& frame) {
                                      frame.get_slice(kFrameHeaderSize));
   }
   if (header->kind != FrameKind::kResponse) return;
+  if (traffic_class_ == TrafficClass::kMetadata)
+    calls_.record_response(header->method, header->call);
   if (PendingCall* call = calls_.find_call(header->call)) {
     call->complete_call(frame.get_slice(kFrameHeaderSize));
   }
@@ -261,6 +270,7 @@ void Channel::handle_tick() {
   const TimePoint now = environment_.loop.get_time();
   const bool is_probed_in_background = failure_ && now < background_probe_end_time_;
   if (calls_.is_empty() && !is_answer_expected_ && !is_probed_in_background) return;
+  if (is_connect_queued()) connect_time_ = now;
 
   // On a slow link, a probe waits behind a large request for longer than the silence timeout.
   if (traffic_class_ == TrafficClass::kBulk && connection_ && connection_->poll_send_progress()) {
@@ -269,8 +279,7 @@ void Channel::handle_tick() {
   } else if (connection_ && connection_->get_received_byte_count() != received_byte_count_) {
     received_byte_count_ = connection_->get_received_byte_count();
     silent_tick_count_ = 0;
-  } else if (environment_.waits_for_accepted_connections && is_accepted() &&
-             now - connect_time_ < kAcceptedConnectionTimeout) {
+  } else if (environment_.waits_for_accepted_connections && is_handshake_pending()) {
     silent_tick_count_ = 0;
   } else if (failure_ || now >= probe_pause_end_time_) {
     // After a late tick the peer's answer may be waiting unread in the socket.
@@ -291,8 +300,11 @@ void Channel::count_silent_tick() {
     silence_doubling_count_ = 0;
   }
   if (++silent_tick_count_ < kTicksPerSilenceTimeout << silence_doubling_count_) return;
-  record_coverage("rpc.silent_peer");
   silent_tick_count_ = 0;
+  if (is_handshake_pending() && environment_.on_overdue_handshake)
+    environment_.on_overdue_handshake();
+  if (is_connect_queued()) return;
+  record_coverage("rpc.silent_peer");
   is_answer_expected_ = false;
   const Duration timeout = environment_.silence_timeout * (1 << silence_doubling_count_);
   const Error error{ErrorCode::kUnavailable,
@@ -303,6 +315,8 @@ void Channel::count_silent_tick() {
   if (!is_consensus && silence_doubling_count_ < kMaximumSilenceDoublings)
     ++silence_doubling_count_;
   ++silence_timeout_count_;
+  // Another connection would only return to the end of the peer's queue of handshakes.
+  if (is_handshake_pending()) return;
   if (timeout >= kFinalSilenceTimeout ||
       silence_timeout_count_ >=
           (is_consensus ? kSilenceTimeoutsPerConsensusConnection : kSilenceTimeoutsPerConnection)) {

@@ -27,6 +27,7 @@ struct ChannelEnvironment {
   Duration probe_pause;
   size_t maximum_unsent_bytes;
   const std::function<void()>& on_late_answer;
+  const std::function<void()>& on_overdue_handshake;
   // While true, the silence of a new connection that the peer's host has accepted is no failure.
   bool waits_for_accepted_connections = false;
 };
@@ -47,7 +48,8 @@ class Channel {
 
   // Sends `request` at most once. Transport failures are kUnavailable and kTimeout; between a
   // failed connection attempt and the next, calls fail at once. A channel to the endpoint's own
-  // lane calls the handler without encoding. Safe to cancel; the handler continues.
+  // lane calls the handler without encoding. Safe to cancel; the handler continues. A metadata call
+  // outlasts `timeout` while it is queued at the peer; see CallTable.
   template <typename Request>
   Task<Result<typename Request::Response>> call(Request request, Duration timeout) {
     if (local_server_ != nullptr) return call_local(std::move(request), timeout);
@@ -80,8 +82,12 @@ class Channel {
   // Applies the health that another node has observed. Outstanding calls to an unhealthy peer fail
   // at the end of the current tick, unless data arrives during it.
   void assume_health(bool is_peer_healthy);
-  // See Connection::is_accepted.
-  [[nodiscard]] bool is_accepted() const { return connection_ && connection_->is_accepted(); }
+  // True if the peer's host has recently accepted the connection, and no frame has arrived yet.
+  [[nodiscard]] bool is_handshake_pending() const;
+  // See Connection::is_connect_queued. That wait is no silence of the peer.
+  [[nodiscard]] bool is_connect_queued() const {
+    return connection_ && connection_->is_connect_queued();
+  }
   // Has an empty name while the channel is not connected.
   [[nodiscard]] PeerIdentity get_peer_identity() const {
     return connection_ ? connection_->get_peer_identity() : PeerIdentity();
@@ -122,7 +128,7 @@ class Channel {
     auto& request_handler = static_cast<RequestHandler<Request>&>(*handler);
     const std::optional<ShardId> shard = RequestHandler<Request>::find_limited_shard(request);
     OverdueRequestLimiter& limiter = request_handler.get_limiter();
-    LocalCall<Response> call(calls_, timeout);
+    LocalCall<Response> call(calls_, Request::kMethod, timeout);
     TaskScope& scope = local_server_->get_handler_scope();
     if (shard && limiter.is_at_limit(*shard)) {
       scope.spawn_task(deliver_local_refusal(call.get_id(), limiter, *shard));
@@ -184,6 +190,7 @@ class Channel {
   // The latest failure, until the peer next answers.
   std::optional<Error> failure_;
   bool is_peer_untrusted_ = false;
+  bool has_received_frame_ = false;
   TimePoint connect_time_;
   std::optional<Backoff> reconnect_backoff_;
   TimePoint next_connect_time_;

@@ -41,7 +41,8 @@ Endpoint::Endpoint(Network& network, Options options)
                            .silence_timeout = options_.silence_timeout,
                            .probe_pause = options_.probe_pause,
                            .maximum_unsent_bytes = options_.limits.maximum_unsent_bytes,
-                           .on_late_answer = options_.on_late_answer} {
+                           .on_late_answer = options_.on_late_answer,
+                           .on_overdue_handshake = options_.on_overdue_handshake} {
   if (!options_.lane) return;
   register_handler<RelayRequest>(PeerRole::kNode, [this](RelayRequest request, CallContext) {
     if (request.needs_new_connection)

@@ -27,6 +27,8 @@ class Endpoint {
     ConnectionLimits limits;
     // Called when a connection answers after half of its silence timeout or more.
     std::function<void()> on_late_answer;
+    // Called when a connection is silent while Channel::is_handshake_pending.
+    std::function<void()> on_overdue_handshake;
   };
 
   Endpoint(Network& network, Options options);

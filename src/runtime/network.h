@@ -64,6 +64,8 @@ class Connection {
   // True once the peer's host has accepted an outgoing connection, even before the handshake. The
   // peer's process may be paused.
   [[nodiscard]] virtual bool is_accepted() const { return false; }
+  // True while an outgoing connection waits for this process to begin its handshake.
+  [[nodiscard]] virtual bool is_connect_queued() const { return false; }
   // While paused, on_frame is not called and the peer's send buffer fills.
   virtual void set_receiving_paused(bool is_paused) = 0;
   // Has an empty name until the handshake has finished.

@@ -1,4 +1,4 @@
-# Handshakes of 3,000 clients outlast an overload, and sessions expire (open)
+# Handshakes of 3,000 clients outlast an overload, and sessions expire (partly fixed)
 
 **Found by** a search for the limits: `hot-create`, `move` and `storm` together on five nodes, with snapshots, while nodes were killed. All ran on a busy machine, one run each, and `fsck` was clean after each.
 
@@ -18,6 +18,28 @@ Sessions expired only in the runs in which that thread shared the servers' cores
 **Attempt.** A channel kept an accepted connection without a frame for 10 s instead of replacing it ("Keep a connection whose handshake waits at a busy node", reverted). With separate cores for the clients, the connections after the first crash fell from 49,000 to 35,000,
 and the longest stall from 45 to 30 s. On shared cores sessions still expired, and the stall was 110 s, against 95 s in a simultaneous run without it.
 
-**Not tried.** A limit on the concurrent handshakes of one thread, and a longer `kBacklogTimeout` together with that attempt.
-
 **Script.** `tests/known_bugs/stress/reconnection_storm_outlasts_overload.py` showed 2,751 errors and a stall of 85 s. Its control, with shared connections, had no error and 6 s. It takes minutes of two CPUs, so CI does not run it.
+
+## The second attempt
+
+The load generator's handshake thread gets 0.14 cores in that script, which is about 150 handshakes per second. It interleaved 9,000, each with a timeout of 10 s. One for each client takes 20 s.
+
+1. No process replaces an accepted connection during the first 10 s of its handshake. After one overdue handshake, a client waits for the next as it does at its start. A server skips the connections that their peers have closed, and `kBacklogTimeout` is 5 s.
+2. A thread begins four outgoing handshakes per loop iteration, so the running ones finish first. While a connection waits for that, its calls neither fail nor are hedged, and its node is not suspected.
+
+Each run of the script had its own machine. The builds use the preset `dev`.
+
+| | Runs | Longest stall, s | Runs with expired sessions |
+|---|---|---|---|
+| Before | 11 | 64 to 102 | 10 |
+| With 1 | 8 | 71 to 86 | 8 |
+| With both | 5 | 26; 39; 37; 37; 42 | 0 |
+
+**Wrong guess:** that the servers' queues of handshakes were the cause. Six servers on a quarter of a core each, with 12,000 clients on other machines, stalled for the 20 s of that shortage, both before and with 1.
+
+**Tests.** Without 1, `ArrivalTest.FailoverToNodesWithQueuedHandshakesEnds` stalls for 10.8 s with 2,758 handshakes, and `SocketAcceptorTest.SkipsConnectionsThatThePeerHasClosed` fails. With it there are 1,985.
+The simulation has no handshake thread, so only the script tests 2.
+
+**Cost.** A failover takes 2 s longer if the next two nodes are both paused.
+
+**Remains.** The script's limit is 35 s. Probably the handshakes with a returning node delay those of clients that have no connection.

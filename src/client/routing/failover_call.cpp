@@ -25,7 +25,7 @@ constexpr int kBulkHedgeDelayFactor = 2;
 constexpr int kLargeUploadHedgeDelayFactor = 6;
 // A client is not interactive for this long after a backlog.
 constexpr Duration kBacklogMemory = 1s;
-// The hedge delay of a client that no node has answered yet. It doubles with each pending attempt.
+// The hedge delay while NodePool::waits_for_handshakes. It doubles with each pending attempt.
 constexpr Duration kFirstReplyHedgeDelay = 2s;
 
 }  // namespace
@@ -84,11 +84,17 @@ void FailoverCall::report_interactive_call(TimePoint now) {
     nodes_.get_metadata_endpoint().report_interactive_call();
 }
 
-// When many clients start together, their handshakes queue at every node, and a hedge would add
-// one. A host that is down or cut off does not accept the connection, so its timeouts are normal.
+// When many clients start or fail over together, their handshakes queue at every node, and a hedge
+// would add one. A host that is down or cut off does not accept the connection, so its timeouts are
+// normal.
 bool FailoverCall::is_waiting_for_first_reply(TimePoint now) {
-  return !nodes_.has_received_reply() && !pending_nodes_.empty() &&
-         get_channel(pending_nodes_.back()).is_accepted() &&
+  if (pending_nodes_.empty()) return false;
+  const rpc::Channel& channel = get_channel(pending_nodes_.back());
+  if (channel.is_connect_queued()) {
+    last_attempt_time_ = now;
+    return true;
+  }
+  return nodes_.waits_for_handshakes() && channel.is_handshake_pending() &&
          now - last_attempt_time_ < kFirstReplyHedgeDelay * (1 << (pending_nodes_.size() - 1));
 }
 
@@ -143,11 +149,14 @@ bool FailoverCall::would_hedge_wait(size_t node_index) {
 // in a backlog, which a hedge would join and so double.
 bool FailoverCall::try_postpone_hedge(TimePoint now) {
   if (pending_nodes_.size() != 1 || postponement_count_ == kMaximumPostponements) return false;
-  const NodeHealth& health = nodes_.get_health(pending_nodes_.front());
-  if (health.last_reply_times[traits_.is_bulk ? 1 : 0] < now - get_minimum_hedge_delay() / 2)
-    return false;
+  if (!has_recent_reply(pending_nodes_.front(), now)) return false;
   ++postponement_count_;
   return true;
+}
+
+bool FailoverCall::has_recent_reply(size_t node_index, TimePoint now) {
+  return nodes_.get_health(node_index).last_reply_times[traits_.is_bulk ? 1 : 0] >=
+         now - get_minimum_hedge_delay() / 2;
 }
 
 // A hedge would share the client's link with an upload that is still being sent.
@@ -204,7 +213,9 @@ void FailoverCall::handle_final_reply(size_t node_index, Duration latency) {
   if (tried_nodes_.size() > 1 && latency < get_hedge_delay()) {
     for (const size_t earlier_index : tried_nodes_) {
       if (earlier_index == node_index) break;
-      nodes_.suspect_node(earlier_index, route_);
+      // All calls in the backlog of a suspected node are hedged, and so join it a second time.
+      if (traits_.is_bulk || !has_recent_reply(earlier_index, get_loop().get_time()))
+        nodes_.suspect_node(earlier_index, route_);
     }
   }
   nodes_.adapt_timeouts(kHedgeLatencyFactor * latency);

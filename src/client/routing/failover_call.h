@@ -62,6 +62,7 @@ class FailoverCall {
   Duration choose_hedge_delay();
   bool would_hedge_wait(size_t node_index);
   bool try_postpone_hedge(TimePoint now);
+  bool has_recent_reply(size_t node_index, TimePoint now);
   bool try_admit_hedge();
   void report_interactive_call(TimePoint now);
   bool is_waiting_for_first_reply(TimePoint now);

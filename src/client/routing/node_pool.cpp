@@ -46,11 +46,12 @@ NodePool::NodePool(Network& network, const ClientOptions& options, CapabilityTab
       capabilities_(capabilities),
       endpoint_(network, {.silence_timeout = options.silence_timeout,
                           .probe_pause = kProbePause,
-                          .on_late_answer = [this] { double_timeouts(); }}),
+                          .on_late_answer = [this] { double_timeouts(); },
+                          .on_overdue_handshake = [this] { start_waiting_for_handshakes(); }}),
       bulk_endpoint_(network,
                      {.silence_timeout = kBulkSilenceTimeoutFactor * options.silence_timeout}),
       selector_(options.addresses, options.preferred_address) {
-  endpoint_.set_waits_for_accepted_connections(true);
+  start_waiting_for_handshakes();
   for (rpc::Endpoint* endpoint : {&endpoint_, &bulk_endpoint_}) {
     endpoint->register_message_handler<AvoidNodeNotice>(
         PeerRole::kNode,
@@ -105,11 +106,16 @@ void NodePool::double_timeouts() {
                                          kMaximumTimeoutFactor * options_.silence_timeout));
 }
 
+void NodePool::start_waiting_for_handshakes() {
+  waits_for_handshakes_ = true;
+  endpoint_.set_waits_for_accepted_connections(true);
+}
+
 void NodePool::adapt_timeouts(Duration sufficient_timeout) {
   // A slow first reply shows an overload before any timeout has opened another connection.
-  if (!std::exchange(has_received_reply_, true)) {
+  if (std::exchange(waits_for_handshakes_, false)) {
     endpoint_.set_waits_for_accepted_connections(false);
-    endpoint_.set_silence_timeout(std::clamp(sufficient_timeout, options_.silence_timeout,
+    endpoint_.set_silence_timeout(std::clamp(sufficient_timeout, endpoint_.get_silence_timeout(),
                                              kMaximumTimeoutFactor * options_.silence_timeout));
   }
   const Duration timeout = endpoint_.get_silence_timeout();
@@ -120,7 +126,8 @@ void NodePool::adapt_timeouts(Duration sufficient_timeout) {
 // If every client probed every failed node, each node would get a handshake from every client in
 // its first second after a restart.
 void NodePool::suspect_node(size_t node_index, const Route& route) {
-  if (selector_.is_suspected(node_index)) return;
+  if (selector_.is_suspected(node_index) || get_channel(node_index, route).is_connect_queued())
+    return;
   const TimePoint now = get_loop().get_time();
   const bool requires_probe = uses_all_lanes_ || selector_.is_home_node(route, node_index);
   if (!requires_probe && suspicion_budget_time_ > now + kSuspicionBurstCount * kSuspicionInterval)
@@ -154,7 +161,7 @@ Task<> NodePool::search_reachable_node(Route route) {
     co_await sleep_for(std::max(kSearchPeriod / static_cast<int64_t>(selector_.get_node_count()),
                                 kMinimumSearchInterval));
     // The handshake may wait behind those of all other clients, and more would add to that.
-    if (get_channel(node_index, route).is_accepted()) co_await sleep_for(kProbeTimeout);
+    if (get_channel(node_index, route).is_handshake_pending()) co_await sleep_for(kProbeTimeout);
   }
   is_searching_ = false;
 }

@@ -51,10 +51,12 @@ class NodePool {
   }
   // Called for each reply, with the timeout that its latency suggests.
   void adapt_timeouts(Duration sufficient_timeout);
-  [[nodiscard]] bool has_received_reply() const { return has_received_reply_; }
+  // True until the first reply, and from an overdue handshake until the next reply.
+  [[nodiscard]] bool waits_for_handshakes() const { return waits_for_handshakes_; }
 
  private:
   void double_timeouts();
+  void start_waiting_for_handshakes();
   void avoid_node(const AvoidNodeNotice& notice);
   Task<> end_avoidance_later(size_t node_index, Duration delay);
   Task<> restore_node_later(size_t node_index, Route route, bool requires_probe);
@@ -71,7 +73,7 @@ class NodePool {
   uint16_t metadata_lane_count_ = 1;
   uint16_t data_lane_count_ = 0;
   bool uses_all_lanes_ = false;
-  bool has_received_reply_ = false;
+  bool waits_for_handshakes_ = false;
   // Advances by kSuspicionInterval with each unprobed suspicion.
   TimePoint suspicion_budget_time_;
   // The first failure of a channel since any node has answered.

@@ -31,9 +31,12 @@ SocketAcceptor::SocketAcceptor(FileDescriptor listener, std::optional<Duration> 
       watcher_(RealEventLoop::get_current().get_poller(), listener_.get_value()) {}
 
 bool SocketAcceptor::is_overdue(const FileDescriptor& socket) const {
+  if (!backlog_timeout_) return false;
+  const tcp_info info = read_tcp_info(socket);
   // For a listener, tcpi_unacked is the length of its backlog.
-  return backlog_timeout_ && read_tcp_info(listener_).tcpi_unacked >= kAcceptBatchSize &&
-         std::chrono::milliseconds(read_tcp_info(socket).tcpi_last_data_recv) > *backlog_timeout_;
+  return info.tcpi_state != TCP_ESTABLISHED ||
+         (std::chrono::milliseconds(info.tcpi_last_data_recv) > *backlog_timeout_ &&
+          read_tcp_info(listener_).tcpi_unacked >= kAcceptBatchSize);
 }
 
 bool SocketAcceptor::check_descriptor_share(const FileDescriptor& socket) {

@@ -14,7 +14,8 @@ namespace reelfs {
 class SocketAcceptor {
  public:
   // While the listen backlog is long, a connection that has waited in it for longer than
-  // `backlog_timeout` is closed instead of returned. So is one that exceeds `share`.
+  // `backlog_timeout` is closed instead of returned. So is one that exceeds `share`, and, if that
+  // timeout is set, one that the peer has closed.
   explicit SocketAcceptor(FileDescriptor listener, std::optional<Duration> backlog_timeout = {},
                           DescriptorShare share = DescriptorShare::kConnection);
 

@@ -29,6 +29,7 @@ class Transport::Handle final : public Connection {
   }
   [[nodiscard]] bool poll_send_progress() override { return transport_->poll_send_progress(); }
   [[nodiscard]] bool is_accepted() const override { return transport_->is_accepted(); }
+  [[nodiscard]] bool is_connect_queued() const override { return transport_->is_connect_queued(); }
   void set_receiving_paused(bool is_paused) override {
     const bool was_paused = std::exchange(transport_->is_paused_, is_paused);
     if (was_paused && !is_paused) transport_->schedule_delivery();

@@ -29,6 +29,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
   virtual void flush_frames() = 0;
   virtual bool poll_send_progress() { return false; }
   [[nodiscard]] virtual bool is_accepted() const { return true; }
+  [[nodiscard]] virtual bool is_connect_queued() const { return false; }
   // Called when the handlers can take more frames.
   virtual void request_frames() = 0;
   virtual void release_resources() = 0;

@@ -24,6 +24,7 @@ struct AuthenticatedSocket {
 // Shared by the thread that needs a connection and the thread that opens it.
 struct ConnectProgress {
   std::atomic<bool> is_cancelled = false;
+  std::atomic<bool> has_started = false;
   // TCP has connected.
   std::atomic<bool> is_accepted = false;
   // The name server or the peer's host is late. A backlog of the opening thread does not set it.

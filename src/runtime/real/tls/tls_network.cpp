@@ -16,9 +16,9 @@ namespace {
 // Bounds the memory that unauthenticated peers can hold. Further peers wait in the listen backlog.
 constexpr size_t kMaximumIncomingHandshakeCount = 4096;
 constexpr Duration kHandshakeLimitPollInterval = 100ms;
-// Peers replace a silent connection after 1.6 s or more. A handshake that begins too late for that
-// only delays the next ones, until none is in time.
-constexpr Duration kBacklogTimeout = 1s;
+// Peers abandon a handshake after 10 s. One that begins too late for that only delays the next
+// ones, until none is in time.
+constexpr Duration kBacklogTimeout = 5s;
 // While a name server is down, each lookup takes seconds.
 constexpr size_t kResolverThreadCount = 64;
 
@@ -95,6 +95,11 @@ void TlsNetwork::HandshakeLoop::spawn_task(Task<> task) {
       [this, task = std::move(task)]() mutable { tasks.spawn_task(std::move(task)); });
 }
 
+Task<> TlsNetwork::HandshakeLoop::wait_for_connect_turn() {
+  const Semaphore::Permit turn = co_await connect_turns.acquire();
+  co_await sleep_for(Duration());
+}
+
 TlsNetwork::HandshakeLoop& TlsNetwork::choose_handshake_loop() {
   return *handshake_loops_[next_handshake_loop_++ % handshake_loops_.size()];
 }
@@ -136,6 +141,8 @@ Task<> TlsNetwork::complete_outgoing_connection(HandshakeLoop& target, ConnectRe
 
 Task<Result<AuthenticatedSocket>> TlsNetwork::open_socket(HandshakeLoop& target,
                                                           const ConnectRequest& request) {
+  co_await target.wait_for_connect_turn();
+  request.progress->has_started = true;
   TaskScope scope;
   scope.spawn_task(mark_overdue_later(*request.progress, /*socket=*/nullptr));
   CO_ASSIGN_OR_RETURN(SocketAddresses addresses,

@@ -12,6 +12,7 @@
 #include "runtime/real/network/host_resolver.h"
 #include "runtime/real/real_process.h"
 #include "runtime/real/tls/tls_transport.h"
+#include "runtime/semaphore.h"
 #include "runtime/task_scope.h"
 
 namespace reelfs {
@@ -40,10 +41,16 @@ class TlsNetwork final : public Network {
 
     // Thread-safe.
     void spawn_task(Task<> task);
+    // Admits a few outgoing connections per loop iteration, so that the steps of running handshakes
+    // go first. Otherwise a backlog of thousands is interleaved, and all of them time out.
+    Task<> wait_for_connect_turn();
+
+    static constexpr size_t kConnectsPerIteration = 4;
 
     EventLoop& loop;
     TlsContext context;
     HostResolver resolver;
+    Semaphore connect_turns{kConnectsPerIteration};
     TaskScope tasks;
   };
   struct ConnectRequest {

@@ -32,6 +32,9 @@ class TlsTransport final : public Transport {
   [[nodiscard]] bool is_accepted() const override {
     return !progress_ || progress_->is_accepted || !progress_->is_overdue;
   }
+  [[nodiscard]] bool is_connect_queued() const override {
+    return progress_ && !progress_->has_started;
+  }
   void request_frames() override;
   void release_resources() override;
   [[nodiscard]] size_t get_unsent_byte_count() const override {
