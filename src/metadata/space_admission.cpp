@@ -41,10 +41,7 @@ tl::unexpected<Error> make_rate_error(const WriteLimit& limit) {
 }  // namespace
 
 Status SpaceAdmission::admit_change(SpaceUse use, InodeId inode, uint64_t byte_count) {
-  if (use == SpaceUse::kNewData) {
-    if (router_.get_available_bytes() == 0) router_.record_refused_write();
-    RETURN_IF_ERROR(check_available_bytes(byte_count));
-  }
+  if (use == SpaceUse::kNewData) RETURN_IF_ERROR(check_available_bytes(byte_count));
   if (router_.get_write_limit().is_unlimited()) return {};
   const bool may_copy_rows = may_snapshot_have(inode);
   RETURN_IF_ERROR(check_limit(use, may_copy_rows));
@@ -87,7 +84,7 @@ Status SpaceAdmission::check_limit(SpaceUse use, bool may_copy_rows) {
 Status SpaceAdmission::check_copy_size(uint64_t row_bytes) {
   const uint64_t limit_bytes =
       router_.get_write_limit().shard_bytes_per_second * kSpaceHorizonSeconds;
-  if (2 * row_bytes <= limit_bytes) return {};
+  if (2 * row_bytes <= limit_bytes) return check_leadership_age(row_bytes);
   record_coverage("metadata.copy_exceeds_share");
   const TimePoint now = get_loop().get_time();
   if (std::exchange(last_copy_refusal_time_, now) < now - kCopyRetryTimeout)
@@ -99,6 +96,15 @@ Status SpaceAdmission::check_copy_size(uint64_t row_bytes) {
       is_lasting ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
       "a snapshot needs a copy of {} bytes, but a metadata disk has {} bytes for each shard",
       row_bytes, limit_bytes);
+}
+
+Status SpaceAdmission::check_leadership_age(uint64_t row_bytes) const {
+  const WriteLimit& limit = router_.get_write_limit();
+  const double covered_bytes = FractionalSeconds(get_loop().get_time() - start_time_).count() *
+                               static_cast<double>(limit.shard_bytes_per_second);
+  if (covered_bytes >= static_cast<double>(2 * row_bytes)) return {};
+  record_coverage("metadata.copy_awaits_previous_leader");
+  return make_rate_error(limit);
 }
 
 bool SpaceAdmission::is_copy_shortage_lasting() const {

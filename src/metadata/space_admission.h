@@ -60,6 +60,9 @@ class SpaceAdmission {
   // Fails unless a row and its copy for a snapshot fit this shard's part of the space, because all
   // shards may take such a step at once. After kMarginExhaustionDelay of that, with kNoSpace.
   Status check_copy_size(uint64_t row_bytes);
+  // Fails until the rate covers one such step of the previous leader, whose credit is unknown.
+  // Nearly full disks pass their leaderships on several times per second.
+  [[nodiscard]] Status check_leadership_age(uint64_t row_bytes) const;
   [[nodiscard]] bool is_copy_shortage_lasting() const;
   // True if a kRewrite may run now, although the rate does not cover the earlier steps.
   bool try_take_rewrite_share();
@@ -73,6 +76,7 @@ class SpaceAdmission {
   ShardRouter& router_;
   const storage::Leadership& leadership_;
   const snapshot::SnapshotState& snapshot_state_;
+  const TimePoint start_time_ = get_loop().get_time();
   // The value of Leadership::get_proposed_bytes that the rate covered at credit_time_.
   double credited_bytes_ = 0;
   TimePoint credit_time_ = TimePoint::min();

@@ -75,7 +75,6 @@ controller::NodeStatus Lane::get_status() const {
   status.request_count = endpoint_.count_calls(kFirstFileSystemMethod, kFirstShardMethod);
   status.shard_request_count = endpoint_.count_calls(kFirstRoutedMethod, kRoutedMethodEnd);
   status.connection_count = endpoint_.get_accepted_connection_count();
-  status.has_writes_awaiting_trash = router_.has_writes_awaiting_trash();
   if (nfs_server_) {
     status.request_count += nfs_server_->get_call_count();
     status.connection_count += nfs_server_->get_connection_count();

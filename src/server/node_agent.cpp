@@ -119,7 +119,6 @@ Task<NodeStatus> NodeAgent::collect_status() {
     status.request_count += part.request_count;
     status.shard_request_count += part.shard_request_count;
     status.connection_count += part.connection_count;
-    status.has_writes_awaiting_trash |= part.has_writes_awaiting_trash;
   }
   std::ranges::sort(status.replicas, {}, [](const auto& replica) { return replica.group.shard; });
   for (const ChunkGroupId group : context_.chunk_store->list_groups()) {
@@ -166,8 +165,7 @@ Task<Result<NodeStatus>> NodeAgent::get_status(GetNodeStatusRequest request, boo
   co_await data_disks_.wait_for_label_checks();
   NodeStatus status = co_await collect_status();
   if (omits_health) status.health = {};
-  // Only the controller needs these, and earlier releases cannot decode them.
-  status.has_writes_awaiting_trash = false;
+  // Only the controller needs it, and earlier releases cannot decode it.
   status.write_limit.is_growth_suspended = false;
   co_return status;
 }

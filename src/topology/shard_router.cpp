@@ -73,13 +73,6 @@ bool ShardRouter::can_bypass_full_disks() const {
   return get_loop().get_time() < start_time_ + kAvailableBytesLifetime;
 }
 
-bool ShardRouter::has_writes_awaiting_trash() const {
-  // A refused write is sent again within this time.
-  constexpr Duration kRefusedWriteRetryTimeout = 3s;
-  return trash_pressure_.returning_bytes > 0 &&
-         refused_write_time_ > get_loop().get_time() - kRefusedWriteRetryTimeout;
-}
-
 void ShardRouter::set_available_bytes(uint64_t byte_count, uint64_t total_bytes) {
   total_bytes_ = total_bytes;
   available_bytes_ = byte_count;

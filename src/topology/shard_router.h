@@ -137,9 +137,6 @@ class ShardRouter {
   // True if the cluster or its trash has space, so that the controller is about to route around
   // full disks. Also true while the controller's first report is due.
   [[nodiscard]] bool can_bypass_full_disks() const;
-  // A write has found no space. The trash expires sooner while has_writes_awaiting_trash is true.
-  void record_refused_write() { refused_write_time_ = get_loop().get_time(); }
-  [[nodiscard]] bool has_writes_awaiting_trash() const;
   // The controller's last value, which stays while the controller is down.
   [[nodiscard]] const TrashPressure& get_trash_pressure() const { return trash_pressure_; }
   void set_trash_pressure(const TrashPressure& pressure) { trash_pressure_ = pressure; }
@@ -253,7 +250,6 @@ class ShardRouter {
   uint64_t available_bytes_ = 0;
   TimePoint available_bytes_expiry_time_;
   TrashPressure trash_pressure_;
-  TimePoint refused_write_time_ = TimePoint::min();
   WriteLimit write_limit_;
   TimePoint write_limit_start_time_;
   TimePoint start_time_ = get_loop().get_time();

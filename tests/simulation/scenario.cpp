@@ -286,10 +286,7 @@ class Scenario {
       RETURN_IF_ERROR(injector.run_lasting_fault(kLastingFaultDuration));
     if (random_.generate_bool(0.15)) RETURN_IF_ERROR(probe_isolated_minority(injector));
     if (random_.generate_bool(0.3)) RETURN_IF_ERROR(survive_double_failure(injector));
-    // With a snapshot, a rename may get ENOSPC, which the checker refuses. SmallMetadataDiskTest
-    // covers snapshots.
-    if (options_.may_fill_small_disks && options_.seed % kSmallDiskSeedPeriod == 0 &&
-        snapshot_check_ == nullptr) {
+    if (options_.may_fill_small_disks && options_.seed % kSmallDiskSeedPeriod == 0) {
       RETURN_IF_ERROR(injector.wait_until_healthy());
       RETURN_IF_ERROR(check_small_disks(cluster_, recorder_));
     }

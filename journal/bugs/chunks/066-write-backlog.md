@@ -15,3 +15,18 @@
   The rate is the trigger, and one writer suffices: in an independent retest, one writer at a time stored 1, 1 and 3 of 12 frames in 100 s. The script's control therefore runs at 3 MiB/s.
   It stored 12 of 12 frames in 29 s, against 0 in 100 s at 1 MiB/s (one run each). CI does not run the control.
   Repeating an expired upload, instead of writing its ranges singly, changed nothing: 0 of 12 frames in 100 s (one run).
+
+## A further attempt at 1 MiB/s
+
+A trace showed the order: the first piece of 4 MiB makes every data disk count as stalled and exceeds the writers' timeout. They write copies to the metadata disks, which then stall too.
+Pieces that follow the latency react only after that first piece.
+
+| Build | Frames of 12 in the script's 100 s |
+|---|---|
+| Before | 0 |
+| The controller reports data disks as slow if most are stalled | 0: the writers' timeout still expires |
+| Pieces of 512 KiB, alone and with that rule | 12, in 82 s each |
+| Kept: 512 KiB after an idle period or a latency of 2 s, and 4 MiB again below 400 ms | 12 in 81 s, 12 in 93 s, and 7, on a loaded machine |
+
+The backlog now drains, but takes twice the 41 s that the disks need. By the stored bytes, nearly every stripe is written twice, presumably because a first upload outlasts its write epoch. The script therefore stays.
+A hard disk waits eight times as often in the first second after 10 s without writes; that was not measured. `WriteBackLimiterTest.DataDiskGetsLargePiecesOnlyWhileItIsKnownToBeFast` tests the rule.

@@ -39,3 +39,13 @@ unless one of their old voters has failed. `RackMayFailAtEveryStepOfTwoOverlappi
 Two cases need a second failure. A shard that drops a voter with a full disk has four (`FullDiskTest.KnownIssueTwoNodesMayFailAfterAFullVoterWasDropped`; the shard serves if that disk is only low on space, and its voter stays).
 A voter that fails during two overlapping moves is replaced by the first learner that is current, whatever its rack
 (`KnownIssueRackMayFailAfterAVoterRestartedDuringOverlappingMoves`).
+
+## Why the two remaining cases have no fix
+
+Nothing was built for these.
+
+- **A dropped voter.** A full disk stores no entry, so four nodes remain. Two failures can leave either of two disjoint pairs, and both cannot be quorums. Keeping the voter helps only if its space returns,
+  and [exhausts its disk](../space/full-voter-exhausts-its-disk.md) otherwise, because its rows are what fills it. The full disk is the first of three faults.
+- **Overlapping moves.** Let voter 3 and its successor be down, and the successor of voter 4 be current. If that learner replaces 3, five voters work and any two may fail, but one rack has three.
+  If it replaces 4, only four work, and the loss of that rack still stops the shard unless 3 returns. So knowing the racks helps only if the leader also knows that 3 will return.
+- **A drain of one of five machines** leaves four, with the guarantees of any cluster of four. Four voters would give two machines of one rack half of the votes, which is this entry's bug.

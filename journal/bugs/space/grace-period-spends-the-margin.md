@@ -19,7 +19,8 @@ They continue if a compaction frees space, and get `ENOSPC` after the 30 s as be
 | Wait at a fixed level | Tried [earlier](../../design/space-admission.md#options): renames waited beside disks that another program had filled. |
 | A lower minimum rate | Removals and `chmod` would slow down too. |
 
-**Result.** 1 of 300 values fails, against 6 of 250. That one, 233, failed before too, and has another cause: a burst of 2 MiB while the disk was above its margin.
+**Result.** 1 of 300 values fails, against 6 of 250. That one, 233, failed before too, and had [another cause](new-leaders-repeat-large-copies.md).
+Twelve random seeds with snapshots (33 to 396) then passed the phase that fills small disks, so the seeds no longer omit that combination.
 
 **Cost.** Those changes can wait for up to 30 s in a full cluster, where they had run at 4 KiB/s. One field of feature version 5.
 

@@ -1,24 +1,19 @@
-# With a trash, a full cluster took 5 minutes to report `ENOSPC`
+# With a trash, a full cluster took 5 minutes to report `ENOSPC` (partly fixed)
 
 **Found by** `scripts/check-promises --trash-retention 86400 --rate 0 DIRECTORY fill_disks`.
 
-**Cause.** Three timers ran in turn, whether or not they could help: 30 s to confirm the shortage, 80 s for the 16 levels, and 3 minutes for the reclamation.
+**Cause.** Three timers ran in turn: 30 s to confirm the shortage, up to 80 s for the 16 levels, and 3 minutes for the reclamation, however soon that had ended.
 
-**Fix.**
+**Fix.** Each leader reports whether a complete cycle of its reclaimer has begun and ended since its last expiry. The third wait ends 6 s after all have, once the trash is empty.
+Waiting until a shard has no orphan would not do, because writers that fail remove their files.
 
-| Timer | Now |
+**The other two timers stay.** Until they end, the cluster cannot know whether the shortage lasts or how much of the trash is enough. It can then only refuse a write for which it may have space, delete files that it may not need to, or wait.
+
+| Attempt | Result |
 |---|---|
-| Confirmation | 3 s if the capacity is 0 and a node reports a refused write. Without writers it is still 30 s. |
-| Levels | While writes wait, a trash of at most a tenth of the capacity expires at once. A lasting shortage would take eight ninths of it anyway. A larger one keeps its levels, each of which lets writers progress. |
-| Reclamation | Each leader reports whether a complete cycle of its reclaimer has begun and ended since its last expiry. The wait ends 6 s after all have, and after 3 minutes at most. |
+| Nodes report refused writes. Those shorten the confirmation to 3 s, and expire a trash of at most 10% of the capacity at once (dc4d9310). | `ENOSPC` in under 25 s in the simulation. A review rejected it: another program's temporary file and one writer emptied the trash, which cannot be undone. |
+| The same, but 3 s only if the growth of the stored bytes explains half of the lost space | Under 25 s, and under 55 s beside another program. It still deletes more than the writes may need, on an estimate, so it was not kept. |
 
-| Option, not built | Why not |
-|---|---|
-| `ENOSPC` at once | A burst would fail although the trash has space for it. |
-| A short confirmation without writers | Another program's temporary file would empty the trash of an idle cluster. |
-| A level from the size of the deficit | The reported size shrinks with each expiry, so the level would feed itself. |
-| Wait until the shard has no orphan | Writers that fail remove their files, so that might never happen. |
+**Cost.** One field of feature version 5.
 
-**Cost.** If another program fills every disk for more than 3 s while clients write, the trash yields, where it had survived for 30 s. Two fields of feature version 5.
-
-**Test.** `TrashTest.FullClusterReportsEnospcOnceItsTrashIsReclaimed`.
+**Tests.** `TrashTest.FullClusterReportsEnospcOnceItsTrashIsReclaimed`, and `TransientShortageExpiresNothingWhileAWriteWaits` against the first attempt.

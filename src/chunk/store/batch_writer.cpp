@@ -156,6 +156,7 @@ Status BatchWriter::append_to_segment(OpenSegment& segment, const std::vector<Re
   const std::string encoded_header = encode_batch_header(header);
   buffers.front() = encoded_header;
   const StoredBatch batch = locate_chunks(std::move(header), encoded_header.size());
+  limiter_.record_write_latency(disk_.get_monitor().get_report().latencies.write);
   RETURN_IF_ERROR(limiter_.write_to_cache(*segment.file, segment.size, buffers));
 
   if (!is_bug_planted("chunk.acknowledge_before_sync")) {

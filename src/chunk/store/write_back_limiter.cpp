@@ -12,6 +12,11 @@ namespace {
 constexpr uint64_t kMinimumLimitedBytes = uint64_t{128} << 10;
 // Writers fail a disk that finishes no piece within ClientOptions::call_timeout.
 constexpr uint64_t kMaximumPieceBytes = uint64_t{4} << 20;
+// Replaces pieces above kMaximumChunkSize from an idle period or kSlowWriteLatency until a latency
+// below kFastWriteLatency. A disk of 1 MiB/s then does not count as stalled.
+constexpr uint64_t kSlowDiskPieceBytes = uint64_t{512} << 10;
+constexpr Duration kSlowWriteLatency = 2s;
+constexpr Duration kFastWriteLatency = 400ms;
 constexpr uint64_t kLoadSampleBytes = uint64_t{32} << 20;
 // A stream causes one entry per chunk, and a few per file. More come from other clients.
 constexpr uint64_t kMaximumStreamEntriesPerChunk = 4;
@@ -60,6 +65,12 @@ Status WriteBackLimiter::write_back_range(File& file, uint64_t begin, uint64_t e
   return status;
 }
 
+void WriteBackLimiter::record_write_latency(Duration latency) {
+  const std::lock_guard lock(mutex_);
+  may_be_slow_ =
+      latency == Duration() || latency >= (may_be_slow_ ? kFastWriteLatency : kSlowWriteLatency);
+}
+
 void WriteBackLimiter::record_empty_backlog() {
   const std::lock_guard lock(mutex_);
   was_backlog_empty_ = true;
@@ -100,7 +111,7 @@ void WriteBackLimiter::set_depth(uint64_t depth_bytes) {
 
 uint64_t WriteBackLimiter::get_piece_bytes() {
   const std::lock_guard lock(mutex_);
-  return piece_bytes_;
+  return may_be_slow_ && piece_bytes_ > kMaximumChunkSize ? kSlowDiskPieceBytes : piece_bytes_;
 }
 
 uint64_t WriteBackLimiter::get_piece_end(uint64_t offset) {

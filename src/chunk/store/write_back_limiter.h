@@ -26,6 +26,8 @@ class WriteBackLimiter {
   Status write_to_cache(File& file, uint64_t offset, std::span<const std::string_view> buffers);
   // Blocks until the range is at the device. A failure is as final as one of File::sync_data.
   Status write_back_range(File& file, uint64_t begin, uint64_t end);
+  // Precedes a batch. `latency` is that of the disk's recent writes, or 0 if it has been idle.
+  void record_write_latency(Duration latency);
   // Called when no chunk is waiting or being written.
   void record_empty_backlog();
   // The pieces that have been written or written back, which shows progress within a batch.
@@ -47,6 +49,8 @@ class WriteBackLimiter {
   std::condition_variable permit_available_;
   // The holder of a permit has one piece at the device.
   uint64_t piece_bytes_ = 0;
+  // True unless the disk has shown that it finishes pieces of that size in time.
+  bool may_be_slow_ = false;
   size_t permit_count_ = 0;
   size_t used_permit_count_ = 0;
   // The current sample of the load.

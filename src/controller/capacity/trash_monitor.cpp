@@ -10,8 +10,6 @@ namespace {
 
 // A shorter shortage may be an election, a restart or the temporary file of another program.
 constexpr Duration kShortageConfirmationDelay = 30s;
-// Applies instead while writes wait for the space of the trash.
-constexpr Duration kBlockingShortageConfirmationDelay = 3s;
 // A writer refills what a confirmed shortage has released, so the next one needs no confirmation.
 constexpr Duration kShortageRecurrenceWindow = 1min;
 constexpr Duration kPressureLevelInterval = 5s;
@@ -19,11 +17,10 @@ constexpr Duration kPressureLevelInterval = 5s;
 constexpr Duration kTrashReclamationTimeout = 3min;
 // From the reclamation of a file until the disks report its space as free or as garbage.
 constexpr Duration kReclaimedSpaceReportDelay = 6s;
-// Space is short below this part of the capacity.
-constexpr uint64_t kShortageDivisor = 10;
 
 // A trash that is small beside the available space stays, because its expiry would not help.
 bool is_space_short(const ClusterCapacity& capacity, uint64_t trash_bytes) {
+  constexpr uint64_t kShortageDivisor = 10;
   constexpr uint64_t kNegligibleTrashDivisor = 8;
   return capacity.available_bytes < capacity.total_bytes / kShortageDivisor &&
          trash_bytes >= capacity.available_bytes / kNegligibleTrashDivisor;
@@ -62,15 +59,15 @@ void TrashMonitor::update_pressure(const ClusterMap& map, const TargetTable& tar
     const bool may_have_rows =
         is_enabled && !has_all_sizes && now - start_time_ < kShortageConfirmationDelay;
     pressure_.returning_bytes = may_have_rows ? 1 : 0;
-  } else if (has_all_sizes && !is_reclaiming) {
+  } else if (has_all_sizes && trash_bytes == 0 && !is_reclaiming) {
     pressure_.remaining_reclamation_time =
         std::min(pressure_.remaining_reclamation_time, kReclaimedSpaceReportDelay);
   }
 
-  const ClusterCapacity capacity = is_enabled ? compute_capacity(map, targets) : ClusterCapacity();
   const bool has_shortage =
-      is_enabled && (write_limit.is_below_margin || is_space_short(capacity, trash_bytes) ||
-                     is_space_short(compute_metadata_capacity(map, targets), trash_bytes));
+      is_enabled &&
+      (write_limit.is_below_margin || is_space_short(compute_capacity(map, targets), trash_bytes) ||
+       is_space_short(compute_metadata_capacity(map, targets), trash_bytes));
   pressure_.level = 0;
   pressure_.expires_directories = false;
   // The capacity omits an absent disk, whose space may return. Only its return or its death
@@ -84,18 +81,6 @@ void TrashMonitor::update_pressure(const ClusterMap& map, const TargetTable& tar
   duration = has_shortage ? duration + elapsed_time : Duration();
   if (has_shortage && pressure_.remaining_recurrence_time > Duration())
     duration = std::max(duration, kShortageConfirmationDelay);
-  const bool has_waiting_writes =
-      has_shortage && capacity.available_bytes == 0 &&
-      std::ranges::any_of(observation.list_statuses(), [](const NodeStatus* status) {
-        return status != nullptr && status->has_writes_awaiting_trash;
-      });
-  if (has_waiting_writes && duration >= kBlockingShortageConfirmationDelay) {
-    // Even all of such a trash does not end the shortage, so its levels would only delay writes.
-    const bool needs_all_files = trash_bytes <= capacity.total_bytes / kShortageDivisor;
-    const uint32_t level = needs_all_files ? TrashPressure::kMaximumLevel : 1;
-    duration =
-        std::max(duration, kShortageConfirmationDelay + (level - 1) * kPressureLevelInterval);
-  }
   if (duration >= kShortageConfirmationDelay) {
     pressure_.remaining_recurrence_time = kShortageRecurrenceWindow;
     pressure_.level = static_cast<uint32_t>(

@@ -98,9 +98,6 @@ struct NodeStatus {
   WriteLimit write_limit;
   // From feature version 5.
   NodeHealth health;
-  // See ShardRouter::has_writes_awaiting_trash. Only in reports to the controller, from feature
-  // version 5.
-  bool has_writes_awaiting_trash = false;
 
   // The sums over the metadata disk and the data disks.
   [[nodiscard]] chunk::ChunkUsage sum_disk_usage() const;

@@ -142,7 +142,6 @@ Task<Status> DataPath::write_chunk(CommitWriteRequest& commit, Bytes data) {
                                            std::nullopt, std::move(data)))
           .map([](const std::vector<chunk::ChunkReference>& chunks) { return chunks.front(); });
   if (has_error(chunk, ErrorCode::kNoSpace) && router_.can_bypass_full_disks()) {
-    router_.record_refused_write();
     chunk.error().code = ErrorCode::kUnavailable;
   }
   if (!chunk && is_transient(chunk.error().code)) co_return make_error(std::move(chunk.error()));

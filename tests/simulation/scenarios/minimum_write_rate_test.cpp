@@ -79,6 +79,19 @@ TEST_F(MinimumWriteRateTest, LargeCopyForASnapshotLeavesTheMargin) {
   EXPECT_TRUE(has_error(run_client(rewrite_rows(1)), ErrorCode::kNoSpace));
 }
 
+TEST_F(MinimumWriteRateTest, NewLeaderAwaitsTheRateBeforeALargeCopy) {
+  ASSERT_TRUE(is_ok(
+      simulator_.run_task(admin::create_snapshot(cluster_->get_admin_connection(), "daily"))));
+  // The rate covers a row and its copy in about 1.5 s.
+  leave_available_bytes(7 << 20);
+  const NodeId leader = collect_status().shards[get_home_shard(inodes_[0]).value].leader.value();
+  const Duration start_time = simulator_.get_time();
+  cluster_->shut_down_node(leader);
+  cluster_->start_node(leader);
+  ASSERT_TRUE(is_ok(run_client(rewrite_rows(1))));
+  EXPECT_GT((simulator_.get_time() - start_time) / 1ms, 1000);
+}
+
 // The random seeds allow about one second for each such row.
 TEST_F(MinimumWriteRateTest, KnownIssueWritesToSmallDisksFinish) {
   leave_available_bytes(2 << 20);

@@ -217,6 +217,16 @@ class DiscardedSplitTest : public RecoveryPlanTest {
     simulator_.run_for(5s);
     replace_session();
   }
+
+  Task<Status> publish_files() {
+    for (int index = 0; !is_stopping_; ++index) {
+      CO_RETURN_IF_ERROR(co_await publish_file(fmt::format("/late-{}", index % 20), 1));
+      co_await sleep_for(200ms);
+    }
+    co_return Status();
+  }
+
+  bool is_stopping_ = false;
 };
 
 TEST_F(DiscardedSplitTest, RepairKeepsTheChangesSinceTheRecovery) {
@@ -248,14 +258,6 @@ TEST_F(DiscardedSplitTest, DirectorySplitsAgainOnlyAfterTheRepair) {
     return simulator_.get_hooks().get_coverage_count("metadata.directory_split");
   };
   const auto initial_split_count = count_splits();
-  bool is_stopping = false;
-  const auto publish_files = [&]() -> Task<Status> {
-    for (int index = 0;; ++index) {
-      if (is_stopping) co_return Status();
-      CO_RETURN_IF_ERROR(co_await publish_file(fmt::format("/late-{}", index % 20), 1));
-      co_await sleep_for(200ms);
-    }
-  };
   const auto load = start_on_loop(client_->process.get_main_loop(), publish_files());
   simulator_.run_for(1s);
   const auto check_progress = [&](const std::string& line) {
@@ -267,7 +269,7 @@ TEST_F(DiscardedSplitTest, DirectorySplitsAgainOnlyAfterTheRepair) {
       repair_recovered_tree(cluster_->get_admin_connection(), {.report_progress = check_progress}));
   EXPECT_TRUE(report.is_clean()) << format_fsck_text(report);
   simulator_.run_for(3s);
-  is_stopping = true;
+  is_stopping_ = true;
   ASSERT_TRUE(is_ok(simulator_.run_task(load.get_value())));
   EXPECT_GT(count_splits(), initial_split_count);
   EXPECT_TRUE(is_ok(run_client(read_published_files())));

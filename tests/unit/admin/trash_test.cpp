@@ -266,8 +266,13 @@ TEST_F(TrashTest, FullClusterReportsEnospcOnceItsTrashIsReclaimed) {
   }
   simulator_.run_for(2s);
   const Duration start_time = simulator_.get_time();
-  EXPECT_TRUE(has_error(run_client(publish_file("/new", kMebibyte)), ErrorCode::kNoSpace));
-  EXPECT_LT((simulator_.get_time() - start_time) / 1s, 25);
+  const auto write =
+      start_on_loop(client_->process.get_main_loop(), publish_file("/new", kMebibyte));
+  // That program may still remove its file.
+  simulator_.run_for(20s);
+  EXPECT_EQ(list_trash_rows().size(), 1);
+  EXPECT_TRUE(has_error(simulator_.run_task(write.get_value()), ErrorCode::kNoSpace));
+  EXPECT_LT((simulator_.get_time() - start_time) / 1s, 140);
   EXPECT_TRUE(list_trash_rows().empty());
 }
 
@@ -281,6 +286,21 @@ TEST_F(TrashTest, TransientShortageExpiresNothing) {
     set_disk_capacities(kSmallDiskBytes);
     simulator_.run_for(15s);
   }
+  EXPECT_EQ(undelete_path("/").file_count, file_count);
+}
+
+TEST_F(TrashTest, TransientShortageExpiresNothingWhileAWriteWaits) {
+  set_disk_capacities(kSmallDiskBytes);
+  const uint64_t file_count = fill_trash();
+  set_disk_capacities(file_count * kMebibyte + 8 * kMebibyte);
+  simulator_.run_for(3s);
+  const auto write =
+      start_on_loop(client_->process.get_main_loop(), publish_file("/new", kMebibyte));
+  simulator_.run_for(20s);
+  EXPECT_FALSE(write.is_ready());
+  set_disk_capacities(kSmallDiskBytes);
+  EXPECT_TRUE(is_ok(simulator_.run_task(write.get_value())));
+  simulator_.run_for(15s);
   EXPECT_EQ(undelete_path("/").file_count, file_count);
 }
 

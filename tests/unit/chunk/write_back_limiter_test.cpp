@@ -57,6 +57,20 @@ TEST_F(WriteBackLimiterTest, DepthFollowsLogEntriesOfOtherClients) {
   EXPECT_EQ(write_back_stream(6), kMaximumChunkSize);
 }
 
+TEST_F(WriteBackLimiterTest, DataDiskGetsLargePiecesOnlyWhileItIsKnownToBeFast) {
+  WriteBackLimiter limiter(ChunkOptions().data_disk_store, {});
+  const auto measure_piece_kib = [&](Duration latency) {
+    limiter.record_write_latency(latency);
+    EXPECT_TRUE(limiter.write_back_range(file_, 0, kLimiterBatchBytes));
+    return file_.piece_sizes.back() >> 10;
+  };
+  EXPECT_EQ(measure_piece_kib({}), 512);
+  EXPECT_EQ(measure_piece_kib(500ms), 512);
+  EXPECT_EQ(measure_piece_kib(20ms), 4096);
+  EXPECT_EQ(measure_piece_kib(500ms), 4096);
+  EXPECT_EQ(measure_piece_kib(4s), 512);
+}
+
 TEST_F(WriteBackLimiterTest, BurstsKeepTheFullDepthBesideABusyLog) {
   for (int index = 0; index < 32; ++index) {
     log_entry_count_ += 1000;
