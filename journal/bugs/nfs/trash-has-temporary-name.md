@@ -10,3 +10,5 @@ The entry could have held it instead, but every bucket row would then have had t
 **Cost.** One field of the inode, from feature version 5.
 
 **Tests.** `TrashTest.FileThatAnNfsClientRenamedBeforeItsRemovalKeepsItsName`, and `nfs_replaced_file_has_wrong_name_in_trash.py`, which was an expected failure.
+
+The unit tests above failed in a build without the fix.

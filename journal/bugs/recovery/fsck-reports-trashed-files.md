@@ -10,3 +10,5 @@
 The limit applies to each kind, and not to the two kinds that name damaged files. The simulation's checks also require that the new count is 0.
 
 **Tests.** `TrashTest.FsckCountsADamagedFileSeparatelyWhileItIsInTheTrash`, `FsckTest.LimitOfFindingsOmitsNoDamagedFile`, and `trash_keeps_lost_data_findings.py`, which was an expected failure.
+
+The unit tests above failed in a build without the fix.

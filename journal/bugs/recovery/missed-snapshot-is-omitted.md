@@ -10,3 +10,5 @@ Failing the listing would have hidden the intact snapshots.
 **Cost.** After a recovery, one request for each snapshot that is older than the directory.
 
 **Test.** `IncompleteSnapshotTest.SnapshotThatARecoveredShardLacksFailsDiffAndFsck`.
+
+The unit tests above failed in a build without the fix.

@@ -18,3 +18,6 @@ Overwriting the old rows would have ended the divergence, but lost the names tha
 **Cost.** A hot directory stays on its shards until the repair has ended. Each adoption scans for one row.
 
 **Tests.** `DiscardedSplitTest.DirectorySplitsAgainOnlyAfterTheRepair` and `FsckRepairTest.NoSplitMovesEntriesOntoMisplacedOnes`.
+
+The unit tests above failed in a build without the fix.
+The tester's script, a race, passed in one run.

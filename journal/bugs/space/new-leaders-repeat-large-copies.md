@@ -10,4 +10,4 @@ An initial debt for every change was not built: at the minimum rate, each electi
 
 **Result.** 0 of 60 schedules failed, which is too few to show a gain over 1 of 300.
 
-**Test.** `MinimumWriteRateTest.NewLeaderAwaitsTheRateBeforeALargeCopy`.
+**Test.** `MinimumWriteRateTest.NewLeaderAwaitsTheRateBeforeALargeCopy`. It was not run without the fix.

@@ -17,3 +17,4 @@ Waiting until a shard has no orphan would not do, because writers that fail remo
 **Cost.** One field of feature version 5.
 
 **Tests.** `TrashTest.FullClusterReportsEnospcOnceItsTrashIsReclaimed`, and `TransientShortageExpiresNothingWhileAWriteWaits` against the first attempt.
+The first failed in a build without the fix.
