@@ -56,3 +56,4 @@ Before the fault, calls stalled for up to **6.1 s**, around a directory's split 
 ## The backlog after a restart of all nodes
 
 `BacklogOfARestartOfAllNodesEndsWithinFiveSeconds` passed with all of the seeds 0 to 15 before these changes, so [its earlier fix](farm-faults.md#the-backlog-after-a-restart-of-all-nodes) holds.
+It passed with the seeds 0 to 8 after them.

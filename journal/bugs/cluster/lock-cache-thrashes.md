@@ -9,3 +9,4 @@
 **Cost.** About 100 bytes of a leader's memory for each lock of a file that has more than 32 and is in use.
 
 **Test.** `LockHoldersTest.CacheAboveItsThresholdEvictsOnlyIdleFiles` fails with the former rule at the test's threshold.
+The tester's script then measured 0.16 ms per call, with 8 and with 40 files.

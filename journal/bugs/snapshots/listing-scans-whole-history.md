@@ -7,3 +7,4 @@
 **Fix.** Such a name yields an empty bucket, so the page ends, and the gateway asks for the next. For blocks and links, the pages of one scan grow to 1,024 rows while they are empty. Those scans still have no bound.
 
 **Test.** `SnapshotTest.PageOfAnEmptiedDirectoryScansLittleOfItsHistory` scans 63 rows without the empty buckets, and its limit is 5.
+In the tester's script, the listing then took 5.2 s on a busy machine, an unrelated create 0.13 s, and there was no election.

@@ -8,6 +8,7 @@
 #include "admin/snapshots.h"
 #include "client/file/open_file.h"
 #include "client/path.h"
+#include "metadata/messages.h"
 #include "metadata/snapshot/messages.h"
 #include "simulation/scenarios/file_system_test.h"
 #include "simulation/scenarios/run_workload.h"

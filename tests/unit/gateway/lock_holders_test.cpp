@@ -23,6 +23,23 @@ class LockHoldersTest : public FileClusterTest {
           (co_await set_lock(holders_.back(), LockType::kExclusive, holders_.size() - 1)).value());
     }
   }
+  Task<InodeId> lock_new_file(size_t index) {
+    const SessionId session = session_->get_id();
+    inode_ = co_await create_file(std::to_string(index));
+    for (uint64_t byte = 0; byte < 2 * kHolderCount; byte += 2) {
+      const FileLock lock{session,           LockOwnerId(), LockFamily::kByteRange,
+                          LockType::kShared, byte,          byte};
+      EXPECT_FALSE(
+          (co_await session_->call(SetLockRequest{.inode = inode_, .lock = lock})).value());
+    }
+    co_return inode_;
+  }
+  Task<uint64_t> count_reloaded_locks(InodeId inode) {
+    const uint64_t initial_count = get_coverage_count("file.lock_visited");
+    EXPECT_TRUE(is_ok(co_await send_request(
+        TestLockRequest{inode, {.session = session_->get_id(), .type = LockType::kShared}})));
+    co_return get_coverage_count("file.lock_visited") - initial_count;
+  }
   Task<size_t> count_lock_rows() {
     using enum metadata::Table;
     size_t row_count = 0;
@@ -47,23 +64,6 @@ CO_TEST_F(LockHoldersTest, ChangeNeitherRewritesNorVisitsTheLocksOfOtherSessions
 
 CO_TEST_F(LockHoldersTest, CacheAboveItsThresholdEvictsOnlyIdleFiles) {
   constexpr size_t kFileCount = 18;
-  const SessionId session = session_->get_id();
-  const auto lock_new_file = [&](size_t index) -> Task<InodeId> {
-    inode_ = co_await create_file(std::to_string(index));
-    for (uint64_t byte = 0; byte < 2 * kHolderCount; byte += 2) {
-      const FileLock lock{session,           LockOwnerId(), LockFamily::kByteRange,
-                          LockType::kShared, byte,          byte};
-      EXPECT_FALSE(
-          (co_await session_->call(SetLockRequest{.inode = inode_, .lock = lock})).value());
-    }
-    co_return inode_;
-  };
-  const auto count_reloaded_locks = [&](InodeId inode) -> Task<uint64_t> {
-    const uint64_t initial_count = get_coverage_count("file.lock_visited");
-    EXPECT_TRUE(is_ok(co_await send_request(
-        TestLockRequest{inode, {.session = session, .type = LockType::kShared}})));
-    co_return get_coverage_count("file.lock_visited") - initial_count;
-  };
   std::vector<InodeId> inodes;
   while (inodes.size() < kFileCount) inodes.push_back(co_await lock_new_file(inodes.size()));
   for (const InodeId inode : inodes) EXPECT_EQ(co_await count_reloaded_locks(inode), 0);

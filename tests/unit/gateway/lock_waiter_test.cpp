@@ -28,6 +28,14 @@ class LockWaiterTest : public FileClusterTest {
     }
     co_await sleep_for(100ms);
   }
+  Task<> hold_lock(InodeId inode, Duration hold_time) {
+    const auto session = (co_await client::Session::create_session(client_)).value();
+    const auto file =
+        (co_await session->open_file({}, inode, {.access_mask = kAccessWrite})).value();
+    EXPECT_TRUE(is_ok(co_await file->wait_for_lock({.type = LockType::kExclusive})));
+    co_await sleep_for(hold_time);
+    EXPECT_TRUE(is_ok(co_await file->close_file()));
+  }
   [[nodiscard]] size_t count_replies() const {
     return std::ranges::count_if(replies_, &Reply::is_ready);
   }
@@ -105,16 +113,8 @@ CO_TEST_F(LockWaiterTest, LongQueuePollsLessThanOncePerSecondAndKeepsTheLockBusy
   constexpr Duration kHoldTime = 200ms;
   constexpr Duration kQueueDuration = kHoldTime * static_cast<int64_t>(kWaiterCount);
   const InodeId inode = co_await create_file();
-  const auto hold_lock = [&]() -> Task<> {
-    const auto session = (co_await client::Session::create_session(client_)).value();
-    const auto file =
-        (co_await session->open_file({}, inode, {.access_mask = kAccessWrite})).value();
-    EXPECT_TRUE(is_ok(co_await file->wait_for_lock({.type = LockType::kExclusive})));
-    co_await sleep_for(kHoldTime);
-    EXPECT_TRUE(is_ok(co_await file->close_file()));
-  };
   std::vector<Task<>> holders;
-  while (holders.size() < kWaiterCount) holders.push_back(hold_lock());
+  while (holders.size() < kWaiterCount) holders.push_back(hold_lock(inode, kHoldTime));
   const Duration start_time = simulator_.get_time();
   co_await wait_for_all(std::move(holders));
   EXPECT_LT((simulator_.get_time() - start_time) / 1ms, (kQueueDuration + 5s) / 1ms);
