@@ -52,6 +52,11 @@ class Compound {
  public:
   Compound(LaneServices& services, ExportViewCache::Peer& peer, ConnectionId connection,
            Bytes record, CompoundCall call);
+  Compound(const Compound&) = delete;
+  Compound& operator=(const Compound&) = delete;
+  ~Compound() {
+    if (claim_) claim_->slot->start_time.reset();
+  }
 
   // Returns the complete reply, or the transient error that prevents any reply.
   Task<Result<std::string>> execute_operations();

@@ -79,7 +79,10 @@ Task<Result<std::string>> Compound::execute_operations() {
       co_return std::move(reply_);
     }
   }
-  if (metadata::has_transient_error(status)) co_return make_error(std::move(status.error()));
+  if (metadata::has_transient_error(status)) {
+    if (claim_) services_.node.stalled_clients.record_stall(get_client());
+    co_return make_error(std::move(status.error()));
+  }
   NfsStatus final_status = status ? NfsStatus::kOk : convert_to_nfs_status(status.error());
   if (const auto sequence_status = status ? std::nullopt : find_sequence_status(status.error())) {
     if (sequence_status == NfsStatus::kBadSession) services_.sessions.forget_client(get_client());
@@ -246,6 +249,7 @@ Task<Status> Compound::enter_session(SequenceOperation operation) {
                                       is_destructive(), call_.transaction_id};
   CO_ASSIGN_OR_RETURN(claim_,
                       co_await services_.sessions.claim_slot(operation, properties, connection_));
+  claim_->slot->start_time = get_loop().get_time();
   // Linux repeats a killed rename anyway.
   if (properties.is_destructive &&
       get_opcode(call_.operations[first_mutation_index_]) != Opcode::kRename)

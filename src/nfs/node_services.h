@@ -9,6 +9,7 @@
 #include "nfs/open_export_cache.h"
 #include "nfs/owner_names.h"
 #include "nfs/slot_epochs.h"
+#include "nfs/stalled_clients.h"
 #include "runtime/process.h"
 
 namespace reelfs::nfs {
@@ -30,6 +31,7 @@ struct NodeServices {
   BackChannelDirectory back_channels;
   SlotEpochDirectory slot_epochs;
   RaisedTimeouts raised_timeouts;
+  StalledClients stalled_clients;
   // The bytes of the large requests and replies that are in memory.
   std::atomic<size_t> transfer_memory = 0;
 };

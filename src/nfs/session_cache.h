@@ -35,6 +35,8 @@ struct Slot {
   bool has_destructive_request = false;
   // The encoded results, if the client asked to cache them.
   std::string cached_reply;
+  // Set while a compound runs.
+  std::optional<TimePoint> start_time;
 };
 
 class CachedSession {
@@ -44,6 +46,11 @@ class CachedSession {
   [[nodiscard]] bool accepts_change_type() const { return loaded_.accepts_change_type; }
   // A record from before feature version 5 has only accepts_change_type.
   [[nodiscard]] bool is_linux() const { return loaded_.is_linux || accepts_change_type(); }
+  [[nodiscard]] bool has_compound_from_before(TimePoint time) const {
+    return std::ranges::any_of(slots_, [time](const auto& entry) {
+      return entry.second.start_time.value_or(time) < time;
+    });
+  }
   void record_completed_reclaim() { loaded_.has_completed_reclaim = true; }
 
  private:

@@ -71,4 +71,14 @@ The tester's script had 4,080 zeros in 5 of 5 rounds, and now has none.
 **The first version** never refreshed an empty file, to spare `open` with `O_TRUNC`. A new tester (a model) showed that a client which had seen the file grow then missed its truncation to 0.
 The exception is deleted, and such an `open` records the counter of its own truncation. `EmptyFileIsRefreshedOnlyAfterATruncationByAnotherClient` fails with the exception.
 
+**Two regressions** were found by the same tester:
+
+| Regression | Fix | Test |
+|---|---|---|
+| A machine with over 2 s of queued requests lost its claim in each round, and a non-blocking lock took 45 s. | The claim doubles with each repetition, up to 32 s. | `SlowClientGetsALongerClaim` |
+| The drain waited for a request to an unavailable shard, and stopped the machine for the 40 s of the outage. | While a compound of the session is 750 ms old, or one has failed at that node within 10 s, a lock that needs a refresh gets `NFS4ERR_DELAY`, and no claim. | `IsPostponedAfterAnUnansweredRequest` |
+
+The first script's lock now takes 21 s, against 2.6 s without any refresh, and in the second another process's `stat` takes 0.4 s instead of 40.
+Those two tests were not run without their fixes; the tester's scripts were. The lock's caller still waits for the outage, and a request that is younger or at another node still stops the machine.
+
 **Remains.** The holder of a range still reads the zeros (`zeroed_range`), and stores them only if it writes them itself or writes after its unlock. A size that a writer without a lock sets while the machine holds the lock counts as known.

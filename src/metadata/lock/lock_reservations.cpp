@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kLockReservationTimeout = 100ms;
 // The client first waits for all its outstanding requests. A killed caller delays others this long.
 constexpr Duration kLockClaimTimeout = 2s;
+// The timeout doubles with each claim that was too short for its client.
+constexpr Duration kMaximumLockClaimTimeout = 32s;
 
 }  // namespace
 
@@ -18,8 +20,21 @@ bool LockReservations::try_reserve_lock(InodeId inode, const FileLock& lock) {
 }
 
 void LockReservations::claim_lock(InodeId inode, const FileLock& lock, uint64_t change_counter) {
-  if (!claims_.contains(inode))
-    claims_[inode] = {add_reservation(inode, lock, kLockClaimTimeout), change_counter};
+  if (claims_.contains(inode)) return;
+  const Claimant claimant{inode, lock.session, lock.owner};
+  const Duration timeout = std::clamp(2 * claim_timeouts_[claimant].timeout, kLockClaimTimeout,
+                                      kMaximumLockClaimTimeout);
+  const LockIndex::Entry reservation = add_reservation(inode, lock, timeout);
+  claims_[inode] = {reservation, change_counter};
+  claim_timeouts_[claimant] = {timeout, reservation.id};
+  leader_.spawn_task(forget_claim_timeout(claimant, reservation.id));
+}
+
+Task<> LockReservations::forget_claim_timeout(Claimant claimant, uint64_t reservation_id) {
+  co_await sleep_for(2 * kMaximumLockClaimTimeout);
+  const auto entry = claim_timeouts_.find(claimant);
+  if (entry != claim_timeouts_.end() && entry->second.reservation_id == reservation_id)
+    claim_timeouts_.erase(entry);
 }
 
 const LockReservations::Claim* LockReservations::find_claim(InodeId inode) const {
@@ -59,6 +74,7 @@ Task<> LockReservations::wait_for_nfs_reservations(InodeId inode, FileLock lock)
 }
 
 void LockReservations::end_reservations(InodeId inode, const FileLock& lock, bool is_granted) {
+  if (is_granted) claim_timeouts_.erase(Claimant{inode, lock.session, lock.owner});
   if (const Claim* const claim = find_claim(inode);
       claim != nullptr && claim->reservation.lock == lock) {
     claims_.erase(inode);

@@ -39,6 +39,13 @@ class LockReservations {
   void end_reservations(InodeId inode, const FileLock& lock, bool is_granted);
 
  private:
+  using Claimant = std::tuple<InodeId, SessionId, LockOwnerId>;
+  struct ClaimTimeout {
+    Duration timeout{};
+    uint64_t reservation_id = 0;
+  };
+
+  Task<> forget_claim_timeout(Claimant claimant, uint64_t reservation_id);
   LockIndex::Entry add_reservation(InodeId inode, const FileLock& lock, Duration timeout);
   Task<> expire_reservation(LockIndex::Entry reservation, Duration timeout);
 
@@ -46,6 +53,8 @@ class LockReservations {
   LockWaiters& waiters_;
   LockIndex reservations_;
   absl::flat_hash_map<InodeId, Claim> claims_;
+  // Of the recent claims that have ended in no grant.
+  absl::flat_hash_map<Claimant, ClaimTimeout> claim_timeouts_;
   uint64_t reservation_count_ = 0;
   WaitList delayed_requests_;
 };

@@ -139,6 +139,32 @@ TEST_F(NfsSizeRefresh, ExtensionAfterTheExpiryOfTheClaimNeedsAnotherRefresh) {
   EXPECT_EQ(lock_file().status, NfsStatus::kOk);
 }
 
+TEST_F(NfsSizeRefresh, SlowClientGetsALongerClaim) {
+  for (const uint64_t size : {6000, 7000}) {
+    change_natively({.size = size});
+    refresh_size();
+    simulator_.run_for(3s);
+  }
+  change_natively({.size = 8000});
+  EXPECT_EQ(lock_file().status, NfsStatus::kOk);
+}
+
+TEST_F(NfsSizeRefresh, IsPostponedAfterAnUnansweredRequest) {
+  change_natively({.size = 6000});
+  // The node cannot answer the resend of a request that needs the failed name service.
+  owner_ids_[{OwnerKind::kUser, "artist"}] = make_error(ErrorCode::kUnavailable);
+  const std::string owner = encode_xdr(std::string_view("artist"));
+  const auto call =
+      nfs_.make_call(handle_, SetAttributesOperation{.attributes = {{Attribute::kOwner}, owner}});
+  ASSERT_EQ(nfs_.send_call(call).status, NfsStatus::kDelay);
+  nfs_.send_record(call.record);
+  ASSERT_FALSE(nfs_.receive_record());
+  nfs_.connect_to(NodeId(0));
+  EXPECT_EQ(lock_file().status, NfsStatus::kDelay);
+  simulator_.run_for(10s);
+  refresh_size();
+}
+
 TEST_F(NfsSizeRefresh, OpenOfAnotherProcessBeforeTheTestKeepsTheSequence) {
   change_natively({.size = 6000});
   ASSERT_EQ(lock_file().status, NfsStatus::kBadStateId);
