@@ -12,7 +12,7 @@ A rename that has a destination to replace or exchange fails with `EIO` while it
 - A write that covers the start or the end of the range shortens it, and so does a truncation. A resumed or repeated task therefore ends the mark.
 - The row has the change counter of its last truncation to 0, and ignores an older mark. Otherwise a worker that returns from an outage would mark the frame that its successor has written.
 
-`tests/models/loss_marks.py` explores the 81 states of a writer, a second writer and a publisher. Each of its five variants omits one rule and fails.
+`tests/models/loss_marks.py` explores the 113 states of a writer, a second writer and a publisher. Each of its six variants omits one rule and fails.
 
 ## Options
 
@@ -48,10 +48,10 @@ The writers' `close` and exit wait for that. No write, `close` or rename has a f
 | Question | Chosen | Rejected, by reasoning |
 |---|---|---|
 | The table's 65,536 entries are in use | The write commits before it returns. | Omitting the mark |
-| The right to mark | The writer's user, and one of its groups that may write | The open token, which is valid only in its session. All groups, which have no fixed size. |
+| The right to mark | The writer's open token, which a mark may use in a later session | The writer's user and one group. That was built first, and [failed after a `chmod`](../bugs/mount-names/loss-mark-misses-three-cases.md). |
 | The order | Fences first | Together: a late write would shorten the mark, although a later write of those bytes is lost. |
 | When the entry ends | In the step that empties the buffer | In the task of the write-back, which runs after the reply to `close`. A complete file could then be marked. |
 
 An entry covers all writes since the buffer was last empty, so it can include committed bytes.
-No mark is stored if the supervisor dies too, after `umount -f`, after 5 minutes without the shard, or for a store to a mapping that the kernel had not written back.
+No mark is stored if the supervisor dies too, after 5 minutes without the shard, or for a store to a mapping that the kernel had not written back.
 A mark that was pending during a restart of the daemon has no entry in its successor.

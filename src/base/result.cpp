@@ -11,8 +11,8 @@ namespace {
 constexpr std::array kErrnoByCode = {
     EPERM,   ENOENT, EIO,    EACCES,       EEXIST,    ENOTDIR, EISDIR,     EINVAL, EFBIG,
     ENOSPC,  EROFS,  EMLINK, ENAMETOOLONG, ENOTEMPTY, ESTALE,  EOPNOTSUPP, EAGAIN, ENOLCK,
-    ENODATA, ERANGE, E2BIG,  ENXIO,        EBADF,     EINTR,   EDQUOT};
-static_assert(kErrnoByCode.size() == static_cast<size_t>(ErrorCode::kQuotaExceeded));
+    ENODATA, ERANGE, E2BIG,  ENXIO,        EBADF,     EINTR,   EDQUOT,     ENFILE};
+static_assert(kErrnoByCode.size() == static_cast<size_t>(ErrorCode::kTooManyOpenFiles));
 
 }  // namespace
 

@@ -39,6 +39,7 @@ enum class ErrorCode : uint8_t {
   kBadHandle,         // EBADF
   kInterrupted,       // EINTR
   kQuotaExceeded,     // EDQUOT. Releases before 0.5.0 convert it to EIO.
+  kTooManyOpenFiles,  // ENFILE. No server returns it.
 
   // Final errors without an errno of their own. Applications see EIO.
   kSessionExpired = 64,

@@ -8,6 +8,19 @@ namespace reelfs::fuse {
 namespace {
 
 constexpr Duration kSessionRetryInterval = 5s;
+// Bounds the memory of the requests. A handle that is used meanwhile is opened at once.
+constexpr size_t kReopenConcurrency = 1024;
+
+Task<> reopen_handles(MountState& state, std::shared_ptr<std::vector<HandleId>> ids) {
+  while (!ids->empty()) {
+    const HandleId id = ids->back();
+    ids->pop_back();
+    const FileHandle* handle = state.files.find_handle(id);
+    // The handle's own calls return this error.
+    if (handle != nullptr && handle->current->session->has_ended())
+      static_cast<void>(co_await reopen_handle(state, id));
+  }
+}
 
 void drop_pages_of_failed_handles(MountState& state) {
   absl::flat_hash_set<KernelNodeId> nodes;
@@ -44,6 +57,7 @@ Task<Status> reopen_handle(MountState& state, HandleId id) {
 }
 
 Task<> recover_handles_after_expiries(MountState& state) {
+  const auto ids = std::make_shared<std::vector<HandleId>>();
   TaskScope scope;
   while (!state.is_stopping) {
     const auto session = co_await state.sessions.obtain_session();
@@ -53,11 +67,9 @@ Task<> recover_handles_after_expiries(MountState& state) {
     }
     for (const InodeId inode : state.sessions.get_lost_writes().get_pending_marks().list_inodes())
       scope.spawn_task(store_loss_mark(state, inode));
-    for (const HandleId id : state.files.list_ids()) {
-      if (state.files.get_handle(id).current->session->has_ended()) {
-        scope.spawn_task(reopen_handle(state, id));
-      }
-    }
+    *ids = state.files.list_ids();
+    for (size_t count = std::min(ids->size(), kReopenConcurrency); count > 0; --count)
+      scope.spawn_task(reopen_handles(state, ids));
     co_await (*session)->wait_until_ended();
     if (state.is_stopping) break;
     drop_pages_of_failed_handles(state);

@@ -11,7 +11,7 @@ from typing import Iterator, NamedTuple, Optional
 
 BLOCK_COUNT = 2
 VARIANTS = ("close_does_not_wait", "mark_ignores_truncation", "any_write_clears_mark",
-            "truncation_keeps_mark", "expiry_drops_mark")
+            "truncation_keeps_mark", "expiry_drops_mark", "empty_file_gets_no_mark")
 
 
 class State(NamedTuple):
@@ -19,6 +19,10 @@ class State(NamedTuple):
     stored_count: int = 0
     was_emptied: bool = False
     mark_begin: int = BLOCK_COUNT
+    # The mark of an empty file, which covers its first byte.
+    has_first_byte_mark: bool = False
+    # A client has emptied the file before the first writer's write, and after its last reply.
+    has_unseen_truncation: bool = False
     # The first writer. lost_begin is None while no write has failed.
     committed_count: int = 0
     lost_begin: Optional[int] = None
@@ -30,6 +34,8 @@ class State(NamedTuple):
 
 
 def list_first_writer_steps(state: State, variant: Optional[str]) -> Iterator[State]:
+    if state.lost_begin is None and state.committed_count == 0:
+        yield state._replace(lost_begin=0, has_pending_mark=True, has_unseen_truncation=True)
     if state.lost_begin is None and state.committed_count < BLOCK_COUNT:
         count = state.committed_count + 1
         yield state._replace(committed_count=count, stored_count=count)
@@ -38,11 +44,14 @@ def list_first_writer_steps(state: State, variant: Optional[str]) -> Iterator[St
         # The session expires after the commit, and before its reply.
         yield failed._replace(stored_count=count)
     if state.has_pending_mark and state.lost_begin is not None:
-        is_ignored = state.was_emptied and variant != "mark_ignores_truncation"
-        begin = state.mark_begin if is_ignored else min(state.mark_begin, state.lost_begin)
-        yield state._replace(mark_begin=begin, has_pending_mark=False)
+        marked = state
+        if not (state.was_emptied or state.has_unseen_truncation) or variant == "mark_ignores_truncation":
+            marked = state._replace(mark_begin=min(state.mark_begin, state.lost_begin))
+        elif state.stored_count == 0 and variant != "empty_file_gets_no_mark":
+            marked = state._replace(has_first_byte_mark=True)
+        yield marked._replace(has_pending_mark=False)
         # The session expires, after or before the commit of the mark.
-        yield state._replace(mark_begin=begin)
+        yield marked
         yield state._replace(has_pending_mark=variant != "expiry_drops_mark")
     has_finished = state.lost_begin is not None or state.committed_count == BLOCK_COUNT
     if has_finished and (not state.has_pending_mark or variant == "close_does_not_wait"):
@@ -55,12 +64,14 @@ def list_second_writer_steps(state: State, variant: Optional[str]) -> Iterator[S
     if state.repeated_count is None:
         yield state._replace(repeated_count=0)
         begin = state.mark_begin if variant == "truncation_keeps_mark" else BLOCK_COUNT
-        yield state._replace(repeated_count=0, was_emptied=True, stored_count=0, mark_begin=begin)
+        yield state._replace(repeated_count=0, was_emptied=True, stored_count=0, mark_begin=begin,
+                             has_first_byte_mark=False)
     elif state.repeated_count < BLOCK_COUNT:
         count = state.repeated_count + 1
         begin = count if state.mark_begin == state.repeated_count else state.mark_begin
         yield state._replace(
             repeated_count=count, stored_count=max(state.stored_count, count),
+            has_first_byte_mark=state.has_first_byte_mark and count > 1,
             mark_begin=BLOCK_COUNT if variant == "any_write_clears_mark" else begin)
 
 
@@ -68,7 +79,9 @@ def list_successors(state: State, variant: Optional[str]) -> Iterator[State]:
     yield from list_first_writer_steps(state, variant)
     yield from list_second_writer_steps(state, variant)
     # The check holds the inode's lock until the commit. Who empties a file answers for its content.
-    if state.is_closed and state.mark_begin == BLOCK_COUNT and not state.was_emptied:
+    # So does one who writes to it after an unseen truncation.
+    has_new_writer = state.was_emptied or (state.has_unseen_truncation and state.stored_count > 0)
+    if state.is_closed and state.mark_begin == BLOCK_COUNT and not state.has_first_byte_mark and not has_new_writer:
         yield state._replace(has_bad_publication=state.stored_count < BLOCK_COUNT)
 
 
@@ -77,7 +90,8 @@ def is_correct(variant: Optional[str]) -> bool:
     pending = [State()]
     while pending:
         state = pending.pop()
-        if state.has_bad_publication or (state.was_emptied and state.mark_begin < BLOCK_COUNT):
+        has_mark = state.mark_begin < BLOCK_COUNT or (state.has_first_byte_mark and state.stored_count > 0)
+        if state.has_bad_publication or (state.was_emptied and has_mark):
             return False
         successors = set(list_successors(state, variant)) - visited
         visited |= successors

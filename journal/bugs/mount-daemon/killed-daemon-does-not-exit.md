@@ -12,7 +12,7 @@ The caller has the lock until the supervisor has [fenced the removal](../mount-n
 **Test.** That test has its original workload again. It timed out without the fix.
 
 **Remains.** Any other notification that waits for a call has the same effect: for the lock of a page, a file or a directory. The daemon then exits when the fence is stored, after at most 5 minutes.
-No change applies after its call has failed.
+No change applies after its call has failed. `MountDeadDaemonTest.KnownIssueKilledDaemonExitsDuringABlockedInvalidation` is an expected failure.
 
 | Option, not built | Why not |
 |---|---|

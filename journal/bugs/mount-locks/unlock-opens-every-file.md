@@ -58,5 +58,5 @@ The tester's transaction took 25 ms beside 2,000 files and 23 ms on another moun
 **What remains.** The first release after a file's read visits it, and so does every release while the file has a mapped page. Without `cachestat`, that also holds beyond 1 MiB.
 A grant sends one request for each open file in a directory that keeps changing, and the first one after an open visits that file.
 
-**Tests.** `UnlockOmitsIdleFilesAndCommitsEveryStore` failed without the fix on Linux 6.18 and 6.1. It replaces the expected failure `KnownIssueUnlockOpensNoUnchangedFile`, which required that the first release open no file.
-By the argument above, that needs a list of dirty files from the kernel. The grant has `GrantRefreshesAFileThatEarlierGrantsFoundUnchanged` and `OpenFileIndexTest`.
+**Tests.** `UnlockOmitsIdleFilesAndCommitsEveryStore` failed without the fix on Linux 6.18 and 6.1. The first release remains an expected failure, `KnownIssueUnlockOpensNoUnchangedFile`.
+It needs a list of dirty files from the kernel. The grant has `GrantRefreshesAFileThatEarlierGrantsFoundUnchanged` and `OpenFileIndexTest`.

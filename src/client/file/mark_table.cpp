@@ -1,7 +1,6 @@
 #include "client/file/mark_table.h"
 
 #include "client/session/session.h"
-#include "protocol/permissions.h"
 #include "runtime/concurrency_limit.h"
 
 namespace reelfs::client {
@@ -10,19 +9,6 @@ namespace {
 // A session that is not closed expires.
 constexpr Duration kMarkSessionCloseTimeout = 1s;
 
-// An open token is valid only in its own session, so the mark needs the writer's permissions. If
-// the groups of `writer` grant those, one of them does.
-GroupId select_writing_group(const Credentials& writer, const Attributes& file) {
-  if (has_owner_rights(writer, file.user)) return writer.group;
-  const Permissions permissions = get_permissions(file);
-  const auto may_write = [&](GroupId group) {
-    return check_access({writer.user, group}, permissions, file.type, kAccessWrite).has_value();
-  };
-  if (may_write(writer.group)) return writer.group;
-  const auto group = std::ranges::find_if(writer.supplementary_groups, may_write);
-  return group != writer.supplementary_groups.end() ? *group : writer.group;
-}
-
 // Nobody could receive an error.
 Task<> store_mark_record(Session& session, MarkRecord record) {
   session.get_client().get_capabilities().record_capabilities(
@@ -30,6 +16,7 @@ Task<> store_mark_record(Session& session, MarkRecord record) {
   static_cast<void>(
       co_await session.call(SetAttributesRequest{.credentials = {record.user, record.group},
                                                  .inode = record.inode,
+                                                 .token = record.token,
                                                  .loss_mark = record.mark}));
 }
 
@@ -43,6 +30,9 @@ std::optional<uint32_t> MarkTable::add_entry(const MarkRecord& record) {
   entry = {.capability = record.capability.value,
            .user = record.user.value,
            .group = record.group.value,
+           .token_session = record.token.session.value,
+           .token_signature = record.token.signature,
+           .token_access_mask = record.token.access_mask,
            .begin = record.mark.range.begin,
            .end = record.mark.range.end,
            .change_counter = record.mark.change_counter};
@@ -70,22 +60,24 @@ std::vector<MarkRecord> MarkTable::list_records() const {
   std::vector<MarkRecord> records;
   for (const Entry& entry : std::span(entries_).first(used_index_end_)) {
     if (entry.inode == 0) continue;
-    records.push_back({InodeId(entry.inode), Capability(entry.capability), UserId(entry.user),
-                       GroupId(entry.group),
-                       LossMark{{entry.begin, entry.end}, entry.change_counter}});
+    records.push_back(
+        {InodeId(entry.inode), Capability(entry.capability), UserId(entry.user),
+         GroupId(entry.group),
+         OpenToken{SessionId(entry.token_session), entry.token_access_mask, entry.token_signature},
+         LossMark{{entry.begin, entry.end}, entry.change_counter}});
   }
   return records;
 }
 
 void MarkRegistration::add_range(LostRange range, const Attributes& file,
-                                 const Credentials& writer) {
+                                 const FileAuthority& writer) {
   FenceTable* const table = client_.get_fence_table();
   if (table == nullptr || range.is_empty()) return;
   const LossMark mark{range, file.change_counter};
   if (index_) return table->get_marks().extend_entry(*index_, mark);
-  index_ =
-      table->get_marks().add_entry({file.inode, client_.get_capabilities().find_inode(file.inode),
-                                    writer.user, select_writing_group(writer, file), mark});
+  index_ = table->get_marks().add_entry(
+      {file.inode, client_.get_capabilities().find_inode(file.inode), writer.credentials.user,
+       writer.credentials.group, writer.token, mark});
   has_omitted_range_ |= !index_;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "client/file/file_authority.h"
 #include "protocol/lost_range.h"
 #include "protocol/types.h"
 #include "runtime/task.h"
@@ -21,6 +22,7 @@ struct MarkRecord {
   Capability capability;
   UserId user;
   GroupId group;
+  OpenToken token;
   LossMark mark;
 };
 
@@ -46,6 +48,9 @@ class MarkTable {  // NOLINT(cppcoreguidelines-pro-type-member-init)
     uint64_t capability;
     uint32_t user;
     uint32_t group;
+    uint64_t token_session;
+    uint64_t token_signature;
+    uint8_t token_access_mask;
     uint64_t begin;
     uint64_t end;
     uint64_t change_counter;
@@ -68,7 +73,7 @@ class MarkRegistration {
   ~MarkRegistration() { remove_entry(); }
 
   // `file` has the newest known attributes.
-  void add_range(LostRange range, const Attributes& file, const Credentials& writer);
+  void add_range(LostRange range, const Attributes& file, const FileAuthority& writer);
   void remove_entry();
   // True if the table was full for a range since the last remove_entry.
   [[nodiscard]] bool has_omitted_range() const { return has_omitted_range_; }

@@ -19,7 +19,7 @@ OpenInode::~OpenInode() { session_.open_inodes_.erase(inode_); }
 
 void OpenInode::buffer_write(const std::shared_ptr<const FileAuthority>& authority, uint64_t offset,
                              std::string_view data) {
-  buffered_mark_.add_range({offset, offset + data.size()}, attributes_, authority->credentials);
+  buffered_mark_.add_range({offset, offset + data.size()}, attributes_, *authority);
   write_buffer_.add_write(authority, offset, data);
   if (!std::exchange(has_write_back_task_, true)) {
     spawn_session_task(write_back_periodically(shared_from_this()));

@@ -15,7 +15,7 @@ void PendingMarks::add_mark(Client& client, const Attributes& file, LostRange ra
   pending.mark.change_counter = std::max(pending.mark.change_counter, file.change_counter);
   pending.authority = authority;
   registrations_.try_emplace(file.inode, client)
-      .first->second.add_range(pending.mark.range, file, authority.credentials);
+      .first->second.add_range(pending.mark.range, file, authority);
 }
 
 Task<Status> PendingMarks::store_mark(Session& session, InodeId inode) {
@@ -46,9 +46,10 @@ std::vector<InodeId> PendingMarks::list_inodes() const {
 Task<Status> PendingMarks::send_mark(Session& session, InodeId inode, PendingMark pending) {
   // Both come with feature version 5.
   if (!co_await session.get_client().confirm_acl_support()) co_return Status();
-  SetAttributesRequest request{
-      .credentials = pending.authority.credentials, .inode = inode, .loss_mark = pending.mark};
-  if (pending.authority.token.session == session.get_id()) request.token = pending.authority.token;
+  SetAttributesRequest request{.credentials = pending.authority.credentials,
+                               .inode = inode,
+                               .token = pending.authority.token,
+                               .loss_mark = pending.mark};
   const Result<Attributes> reply = co_await session.call(std::move(request));
   if (!reply && !has_error(reply, ErrorCode::kStaleInode)) co_return make_error(reply.error());
   record_coverage("client.loss_mark_stored");

@@ -94,7 +94,10 @@ Status ClientAccess::admit_request(Request& request) const {
     RETURN_IF_ERROR(check_session(find_request_session(request), request.capabilities.session));
   }
   if constexpr (Mutation<Request> && requires { request.token; }) {
-    if (request.token && request.token->session != request.id.session) {
+    // A loss mark follows the end of the writer's session.
+    bool is_mark = false;
+    if constexpr (requires { request.loss_mark; }) is_mark = request.loss_mark.has_value();
+    if (request.token && request.token->session != request.id.session && !is_mark) {
       return make_error(ErrorCode::kBadHandle, "the open token belongs to another session");
     }
   }

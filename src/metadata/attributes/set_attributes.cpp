@@ -10,7 +10,12 @@ Status apply_loss_mark(const SetAttributesRequest& request, const LossMark& mark
   RETURN_IF_ERROR(check_regular_file(row.type));
   RETURN_IF_ERROR(
       check_data_access(request.credentials, request.token, row.permissions, kAccessWrite));
-  if (mark.change_counter >= row.emptied_change_counter) row.lost_range.add_range(mark.range);
+  if (mark.change_counter >= row.emptied_change_counter) {
+    row.lost_range.add_range(mark.range);
+  } else if (row.size == 0) {
+    // The lost write can have followed the truncation. If not, the next writer ends this mark.
+    row.lost_range.add_range({0, 1});
+  }
   return {};
 }
 

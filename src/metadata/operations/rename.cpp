@@ -104,6 +104,7 @@ Task<Result<rpc::Empty>> plan_rename(Planner& planner, const RenameRequest& requ
   CO_RETURN_IF_ERROR(co_await check_removal(planner, credentials, source));
   CO_RETURN_IF_ERROR(co_await check_destination(planner, request, *moved, destination));
   if (replaced) CO_RETURN_IF_ERROR(co_await planner.check_no_loss_mark(*moved));
+  if (replaced && is_exchange) CO_RETURN_IF_ERROR(co_await planner.check_no_loss_mark(*replaced));
   SpaceAdmission& space = planner.get_leader().get_space();
   const bool is_name_longer = !replaced && destination.name.name.size() > source.name.name.size();
   CO_RETURN_IF_ERROR(co_await space.admit_entry_change(

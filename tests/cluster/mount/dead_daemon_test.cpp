@@ -1,4 +1,6 @@
 // The changes that a daemon has sent before its death.
+#include <gtest/gtest-spi.h>
+
 #include "cluster/support/mount_open_files_fixture.h"
 
 namespace reelfs::cluster_test {
@@ -39,6 +41,40 @@ TEST_F(MountDeadDaemonTest, ForcedUnmountEndsTheWaitForTheFence) {
     umount -fc c || true
     timeout 60 tail --pid=$job_pid -s 0.05 -f /dev/null
   )sh"));
+}
+
+// The write needs a mark, and the invalidation of the last page waits for the read.
+TEST_F(MountDeadDaemonTest, KnownIssueKilledDaemonExitsDuringABlockedInvalidation) {
+  const Outcome outcome = run_script(fmt::format("node_pid={}", get_node(0).pid) + R"sh(
+    source functions
+    printf old >b/frame
+    start_daemon c
+    trap 'kill -CONT $node_pid; wait; umount -lc c' EXIT
+    python3 - $node_pid $daemon_pid <<'END' &
+import contextlib, glob, os, pathlib, signal, sys, threading, time
+def read_threads(process_id, name):
+    time.sleep(0.01)
+    for path in glob.glob(f"/proc/{process_id}/task/*/{name}"):
+        with contextlib.suppress(OSError):
+            yield pathlib.Path(path).read_text()
+node_id, daemon_id = map(int, sys.argv[1:])
+reader, writer = os.open("c/frame", os.O_RDONLY), os.open("c/frame", os.O_WRONLY)
+os.write(writer, b"x")
+os.fsync(writer)
+os.kill(node_id, signal.SIGSTOP)
+while not all(") T " in fields for fields in read_threads(node_id, "stat")):
+    pass
+os.posix_fadvise(reader, 0, 4096, os.POSIX_FADV_WILLNEED)
+threading.Thread(target=os.pwrite, args=(writer, b"x", 1 << 16)).start()
+while not any("fuse_reverse_inval_inode" in stack for stack in read_threads(daemon_id, "stack")):
+    pass
+os.kill(daemon_id, signal.SIGKILL)
+pathlib.Path("killed").touch()
+END
+    until [[ -e killed ]]; do kill -0 $!; sleep 0.02; done
+    timeout 2 tail --pid=$daemon_pid -s 0.05 -f /dev/null || { echo "the daemon remains"; exit 1; }
+  )sh");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "the daemon remains");
 }
 
 using MountStartedChangeTest = MountSemanticsTest;

@@ -89,6 +89,15 @@ TEST_F(MarkTableTest, PendingMarkOutlastsItsWriteBuffer) {
   EXPECT_TRUE(has_error(publish_after_death(worker), ErrorCode::kIoError));
 }
 
+TEST_F(MarkTableTest, AnotherClientMarksAFileAfterARemoteChmod) {
+  RestrictedClient worker = start_worker();
+  client::OpenFile& file = worker.host.process.adopt_object(open_frame(worker));
+  ASSERT_TRUE(is_ok(run_client(session_->set_attributes({.inode = frame_, .mode = 0440}))));
+  simulator_.get_network().isolate_host(worker.host.process.get_host());
+  ASSERT_TRUE(is_ok(worker.run_task(file.write_at(0, data_))));
+  EXPECT_TRUE(has_error(publish_after_death(worker), ErrorCode::kIoError));
+}
+
 TEST_F(MarkTableTest, WriteIsCommittedWhileTheTableIsFull) {
   RestrictedClient worker = start_worker();
   client::OpenFile& file = worker.host.process.adopt_object(open_frame(worker));

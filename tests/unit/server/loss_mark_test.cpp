@@ -1,4 +1,6 @@
 // The marks that keep a file with a lost write from replacing another.
+#include <gtest/gtest-spi.h>
+
 #include "support/cluster_test.h"
 
 namespace reelfs::server {
@@ -48,6 +50,9 @@ class LossMarkTest : public ClusterTest {
       EXPECT_TRUE(
           has_error(co_await session_->rename_entry({}, moved, frame_, RenameMode::kExchange),
                     ErrorCode::kIoError));
+      EXPECT_TRUE(
+          has_error(co_await session_->rename_entry({}, frame_, moved, RenameMode::kExchange),
+                    ErrorCode::kIoError));
       EXPECT_LT(get_loop().get_time() - start_time, 500ms);
     }
   }
@@ -70,6 +75,37 @@ class LossMarkTest : public ClusterTest {
       CO_ASSERT_OK(co_await store_mark(inode));
       CO_ASSERT_OK(co_await replace_frame(temporary_));
     }
+  }
+
+  // A member of the file's group has it open during `change`, and then loses a write.
+  Task<> lose_write_after_change(SetAttributesRequest change) {
+    CO_ASSERT_OK_AND_ASSIGN(const auto created,
+                            co_await session_->create_file({}, temporary_, {.mode = 0660}));
+    change.inode = created->get_inode();
+    CO_ASSERT_OK_AND_ASSIGN(const auto writer, co_await client::Session::create_session(
+                                                   client_->client, std::nullopt, losses_));
+    CO_ASSERT_OK_AND_ASSIGN(const auto file,
+                            co_await writer->open_file({UserId(9), GroupId(0)}, change.inode,
+                                                       {.access_mask = kAccessWrite}));
+    CO_ASSERT_OK(co_await session_->set_attributes(change));
+    CO_ASSERT_OK(co_await file->write_at(0, Bytes(std::string(100, 'x'))));
+    writer->abandon_session();
+    EXPECT_TRUE(has_error(co_await file->close_file(), ErrorCode::kSessionExpired));
+    EXPECT_TRUE(is_ok(co_await store_mark(change.inode)));
+    EXPECT_TRUE(has_error(co_await replace_frame(temporary_), ErrorCode::kIoError));
+    CO_ASSERT_OK(co_await write_range(change.inode, 0, change.size ? 10 : 100));
+    CO_ASSERT_OK(co_await replace_frame(temporary_));
+  }
+
+  Task<> lose_write_behind_remote_header() {
+    CO_ASSERT_OK_AND_ASSIGN(const auto writer, co_await client::Session::create_session(
+                                                   client_->client, std::nullopt, losses_));
+    CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await writer->create_file({}, temporary_));
+    CO_ASSERT_OK(co_await write_range(file->get_inode(), 0, 10, /*truncates=*/true));
+    CO_ASSERT_OK(co_await file->write_at(10, Bytes(std::string(100, 'x'))));
+    writer->abandon_session();
+    EXPECT_TRUE(has_error(co_await file->close_file(), ErrorCode::kSessionExpired));
+    CO_ASSERT_OK(co_await store_mark(file->get_inode()));
   }
 
   void start_with_frame() {
@@ -96,6 +132,24 @@ TEST_F(LossMarkTest, MarkEndsWhenItsWholeRangeIsWritten) {
 TEST_F(LossMarkTest, TruncationEndsAStoredMarkAndVoidsALateOne) {
   start_with_frame();
   run_client(repeat_task_with_truncation());
+}
+
+TEST_F(LossMarkTest, WriterMarksAFileAfterARemoteChmod) {
+  start_with_frame();
+  run_client(lose_write_after_change({.mode = 0440}));
+}
+
+TEST_F(LossMarkTest, WriterMarksAFileAfterARemoteTruncation) {
+  start_with_frame();
+  run_client(lose_write_after_change({.size = 0}));
+}
+
+// The mark has the change counter from before the truncation.
+TEST_F(LossMarkTest, KnownIssueWriterMarksAFileThatAnotherClientHasRewritten) {
+  start_with_frame();
+  run_client(lose_write_behind_remote_header());
+  const Status status = run_client(replace_frame(temporary_));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_error(status, ErrorCode::kIoError)), "has_error");
 }
 
 TEST_F(LossMarkTest, UserWithoutWriteAccessCannotMarkAFile) {

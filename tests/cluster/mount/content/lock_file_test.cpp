@@ -1,5 +1,8 @@
 // A lock on one file that protects other files of the mount.
+#include <gtest/gtest-spi.h>
 #include <linux/fuse.h>
+#include <sys/inotify.h>
+#include <sys/ioctl.h>
 #include <sys/mount.h>
 
 #include <csignal>
@@ -59,6 +62,19 @@ TEST_F(MountLockFileTest, GrantRefreshesAFileThatEarlierGrantsFoundUnchanged) {
     EXPECT_EQ(read_descriptor_size(file, AT_STATX_DONT_SYNC), content.size());
     ASSERT_EQ(change_flock(lock_file, LOCK_UN), 0);
   }
+}
+
+// The last check is expected to fail: the kernel does not tell the mount which files are dirty.
+TEST_F(MountLockFileTest, KnownIssueUnlockOpensNoUnchangedFile) {
+  const FileDescriptor file = open_file("a/data");
+  ASSERT_EQ(read_file_text(file), "old");
+  const FileDescriptor lock_file = open_locked_file("a/lock");
+  const FileDescriptor events(inotify_init1(IN_CLOEXEC));
+  ASSERT_GE(inotify_add_watch(events.get_value(), get_path("a/data").c_str(), IN_OPEN), 0);
+  ASSERT_EQ(change_flock(lock_file, LOCK_UN), 0);
+  int event_byte_count = 0;
+  ASSERT_EQ(ioctl(events.get_value(), FIONREAD, &event_byte_count), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(event_byte_count, 0), "event_byte_count");
 }
 
 TEST_F(MountLockFileTest, UnlockDowngradeAndCloseCommitMappedStores) {
