@@ -31,6 +31,8 @@ struct ClientOptions {
   size_t read_ahead_bytes = size_t{256} << 20;
   // Names, attributes and small files that are cached under leases. 0 disables the cache.
   size_t metadata_cache_bytes = size_t{256} << 20;
+  // For each session. The servers refuse the keep-alive of one that has more than the default.
+  size_t held_inode_limit = kMaximumHeldInodeCount;
   // Clients of one thread and one export that pass inode numbers to each other share a table.
   std::shared_ptr<CapabilityTable> capabilities;
 };

@@ -60,6 +60,7 @@ class ReportTracker {
     return {.round = reported.round, .held_directories = {directories.begin(), directories.end()}};
   }
 
+  [[nodiscard]] size_t get_pending_create_count() const { return pending_creates_.size(); }
   [[nodiscard]] RoundCount get_round_count() const { return latest_.count; }
   // True if an inode that had a link at some time after get_round_count() returned `count` cannot
   // have been reclaimed: no round that began after its unlink has been reported.

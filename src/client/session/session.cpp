@@ -217,6 +217,7 @@ Task<Result<std::unique_ptr<OpenFile>>> Session::open_file(Credentials credentia
                                                            OpenOptions options, OpenHints hints) {
   CO_RETURN_IF_ERROR(check_not_ended());
   if (squashes_root_) squash_root(credentials);
+  CO_RETURN_IF_ERROR(check_inode_capacity(inode));
   std::shared_ptr<OpenInode> held = hold_found_inode(inode, options.round_count_before_lookup);
   const ContentGeneration generation = held->get_generation();
   OpenRequest request{id_, credentials, inode, options.get_required_rights(), held->is_protected()};
@@ -274,6 +275,7 @@ Task<Result<std::unique_ptr<OpenFile>>> Session::create_file(Credentials credent
                                                              CreateFileOptions options) {
   while (true) {
     options.open.round_count_before_lookup = get_round_count();
+    CO_RETURN_IF_ERROR(check_inode_capacity(InodeId()));
     const ReportTracker::PendingCreate pending_create(reports_, entry.directory);
     CO_ASSIGN_OR_RETURN(const CreateResponse response,
                         co_await call(CreateRequest{.credentials = credentials,
@@ -387,6 +389,13 @@ Task<Status> Session::refresh_root_squashing() {
   if (reply) squashes_root_ = reply->squashes_root;
   squashing_expiry_ = reply && !reply->may_change ? TimePoint::max() : now + kRootSquashingLifetime;
   co_return Status();
+}
+
+Status Session::check_inode_capacity(InodeId inode) const {
+  const size_t limit = client_.get_options().held_inode_limit;
+  if (open_inodes_.size() + reports_.get_pending_create_count() < limit || is_inode_open(inode))
+    return {};
+  return make_error(ErrorCode::kTooManyOpenFiles, "the session has {} open files", limit);
 }
 
 std::shared_ptr<OpenInode> Session::hold_found_inode(

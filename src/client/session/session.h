@@ -156,6 +156,8 @@ class Session {
   [[nodiscard]] TimePoint get_renewal_time() const { return renewal_time_; }
   // Returns kSessionExpired if has_ended().
   [[nodiscard]] Status check_not_ended() const;
+  // Fails with kTooManyOpenFiles unless the session may hold `inode`, or with InodeId() a new one.
+  [[nodiscard]] Status check_inode_capacity(InodeId inode) const;
   [[nodiscard]] bool is_inode_open(InodeId inode) const { return open_inodes_.contains(inode); }
   // See OpenOptions::round_count_before_lookup.
   [[nodiscard]] RoundCount get_round_count() const { return reports_.get_round_count(); }

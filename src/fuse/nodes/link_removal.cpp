@@ -21,7 +21,8 @@ Task<> count_link_removal(MountState& state, KernelNodeId id, Future<bool> compl
 std::shared_ptr<HeldInode> hold_if_referenced(const Request& request, const KernelNode& node) {
   const std::shared_ptr<client::Session>& session = request.get_session();
   if ((!node.may_have_hidden_reference && !node.last_attributes) || !node.link_observation ||
-      node.link_observation->session != session->get_id()) {
+      node.link_observation->session != session->get_id() ||
+      !session->check_inode_capacity(node.inode)) {
     return nullptr;
   }
   return std::make_shared<HeldInode>(

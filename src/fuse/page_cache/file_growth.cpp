@@ -83,13 +83,25 @@ Task<> raise_size_for_reply(MountState& state, KernelNodeId id, uint64_t size) {
   if (!file_size->get_unapplied_reply()) file_size->raise_size(file_size->limit_size(size));
 }
 
+// Returns the kernel's size during a truncation, or nothing if that is unknown. After a shrink of
+// the file, a retrieval shows it if it is still inside the same cached page.
+Task<std::optional<uint64_t>> read_kernel_size(MountState& state, KernelNodeId id) {
+  const KernelFileSize& file_size = *find_file_size(state, id);
+  if (!file_size.has_unconfirmed_shrink()) co_return file_size.get_size();
+  const uint64_t page_offset = round_down_to_page(file_size.get_size());
+  const Result<std::string> content =
+      co_await state.kernel.retrieve_pages(id, page_offset, get_page_size());
+  if (!content || content->empty() || content->size() == get_page_size()) co_return std::nullopt;
+  co_return page_offset + content->size();
+}
+
 // A dirty page cannot be dropped before the reply to a truncation, which exposes its padding. So
 // this copies what other clients have written there to the page, and returns that.
 Task<std::string> fill_padding(MountState& state, KernelNodeId id, ByteSpan padding) {
   KernelNode& node = state.nodes.get_node(id);
   const uint64_t page_offset = round_down_to_page(padding.begin);
   const SessionFilePointer open = find_read_write_file(state, id);
-  if (!open || page_offset == padding.begin || node.file_size.has_unconfirmed_shrink() ||
+  if (!open || page_offset == padding.begin ||
       node.page_cache.find_refresh(co_await open->file->obtain_base_version()))
     co_return "";
   const Result<Bytes> data = co_await open->file->read_at(
@@ -170,11 +182,12 @@ Task<> prepare_truncation_reply(Request& request, KernelNodeId id, uint64_t size
   if (size > node.file_size.get_size()) co_await wait_for_lowering_callers(state, id);
   const ByteSpan padding = node.page_cache.find_cached_part({node.file_size.get_size(), size});
   if (!padding.is_empty()) {
-    std::string content = co_await fill_padding(state, id, {padding.begin, size});
+    const uint64_t old_size = (co_await read_kernel_size(state, id)).value_or(size);
+    std::string content;
+    if (old_size < size) content = co_await fill_padding(state, id, {old_size, size});
     co_await retire_unlocked_pages(state, id, padding);
-    if (!node.file_size.has_unconfirmed_shrink()) {
-      node.page_cache.get_baselines().record_extension(padding.begin, std::move(content));
-    }
+    if (old_size < size)
+      node.page_cache.get_baselines().record_extension(old_size, std::move(content));
   }
   // A setattr drops no page unless it changes the size. Only a page with padding needs that.
   if (const uint64_t old_size = node.file_size.get_size();

@@ -51,6 +51,20 @@ CO_TEST_F(SessionTest, ReportsInodeUntilItsLastFileIsDestroyed) {
   EXPECT_THAT(state.keep_alives.back().held_inodes, testing::IsEmpty());
 }
 
+CO_TEST_F(SessionTest, RefusesToOpenAnInodeBeyondItsLimit) {
+  Client client(simulator_.get_test_process().get_network(),
+                {.addresses = {"node0:1"}, .held_inode_limit = 1});
+  CO_ASSERT_OK_AND_ASSIGN(const auto session, co_await Session::create_session(client));
+  CO_ASSERT_OK_AND_ASSIGN(auto file, co_await session->open_file({}, kFakeFile, {}));
+  CO_ASSERT_OK(co_await session->open_file({}, kFakeFile, {}));
+  EXPECT_TRUE(has_error(co_await session->open_file({}, kFakeFile.get_next(), {}),
+                        ErrorCode::kTooManyOpenFiles));
+  EXPECT_TRUE(has_error(co_await session->create_file({}, {kRootInode, "a"}),
+                        ErrorCode::kTooManyOpenFiles));
+  file.reset();
+  CO_ASSERT_OK(co_await session->create_file({}, {kRootInode, "a"}));
+}
+
 CO_TEST_F(SessionTest, RoundReceivedDuringCreateIsReportedWithTheDirectoryOrTheCreatedInode) {
   co_await sleep_for(3 * kFakeKeepAliveInterval);
   state.mutation_delay = 5 * kFakeKeepAliveInterval;

@@ -172,6 +172,20 @@ TEST_F(MountDelayedMessageTest, ExtensionOfADirtyPageExposesNoPadding) {
   EXPECT_EQ(read_range_text(open_file("b/file"), 0, 6), "ownnew");
 }
 
+// The stat has seen a larger size, so the truncation shrinks the file and extends the kernel's.
+TEST_F(MountDelayedMessageTest, TruncationBesideAStatWritesNoPaddingBack) {
+  ASSERT_EQ(ftruncate(local_.get_value(), 3), 0);
+  const SharedMapping mapping(local_, 3);
+  mapping.store_text(0, "own");
+  ASSERT_TRUE(write_file_text(remote_, "new and longer", 3));
+  run_during_delay(
+      sizeof(fuse_notify_inval_inode_out),
+      [&] { read_descriptor_size(local_, AT_STATX_FORCE_SYNC); },
+      [&] { EXPECT_EQ(ftruncate(local_.get_value(), 6), 0); });
+  ASSERT_EQ(fsync(local_.get_value()), 0);
+  EXPECT_EQ(read_file_text(open_file("b/file")), "ownnew");
+}
+
 TEST_F(MountDelayedMessageTest, TruncatingOpenWritesNoPageBackAfterItsTruncation) {
   const SharedMapping mapping(local_, 3);
   mapping.store_text(0, "old");
