@@ -1,6 +1,6 @@
 # A truncation beside a `stat` wrote zeros over another mount's append
 
-**Found by** an independent tester (a model), in the test of [the fix for a dirty page's padding](dirty-page-exposes-padding.md). The build before that fix had it too.
+**Found by** an independent tester (a model), in the test of [an attempt for a dirty page's padding](dirty-page-exposes-padding.md). The build before that had it too.
 
 **Symptom.** A mount had a dirty page of a file of 10 bytes, another appended 90, and the first truncated to 50. Beside a `stat`, open or lock, bytes 10 to 49 became zeros in 10 to 23% of the rounds.
 

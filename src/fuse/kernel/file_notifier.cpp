@@ -60,16 +60,6 @@ std::shared_ptr<Notification> FileNotifier::start_size_store(KernelNodeId node, 
   });
 }
 
-std::shared_ptr<Notification> FileNotifier::start_content_store(KernelNodeId node, uint64_t offset,
-                                                                std::string content) {
-  return start_page_notification(node, [session = kernel_.get_session(), node, offset,
-                                        content = std::move(content)]() mutable {
-    const fuse_notify_store_out body{
-        .nodeid = node.value, .offset = offset, .size = static_cast<uint32_t>(content.size())};
-    write_notification(session, FUSE_NOTIFY_STORE, body, {content.data(), content.size()});
-  });
-}
-
 Task<> FileNotifier::wait_for_inode_lock(KernelNodeId node) {
   co_await start_inode_lock_wait(node)->get_completion().get_value();
 }

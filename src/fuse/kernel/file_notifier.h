@@ -22,9 +22,6 @@ class FileNotifier {
   // Raises the kernel's size of the node, and changes no byte of a page. The kernel then ignores
   // the attributes in the replies to earlier requests. It can block only after it has set the size.
   std::shared_ptr<Notification> start_size_store(KernelNodeId node, uint64_t size);
-  // Raises the size to the end of `content`, and directly afterwards copies that to the pages.
-  std::shared_ptr<Notification> start_content_store(KernelNodeId node, uint64_t offset,
-                                                    std::string content);
   // Returns after the call that holds the kernel's inode lock of the node now has released it.
   Task<> wait_for_inode_lock(KernelNodeId node);
   std::shared_ptr<Notification> start_inode_lock_wait(KernelNodeId node);

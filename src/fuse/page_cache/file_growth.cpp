@@ -95,24 +95,6 @@ Task<std::optional<uint64_t>> read_kernel_size(MountState& state, KernelNodeId i
   co_return page_offset + content->size();
 }
 
-// A dirty page cannot be dropped before the reply to a truncation, which exposes its padding. So
-// this copies what other clients have written there to the page, and returns that.
-Task<std::string> fill_padding(MountState& state, KernelNodeId id, ByteSpan padding) {
-  KernelNode& node = state.nodes.get_node(id);
-  const uint64_t page_offset = round_down_to_page(padding.begin);
-  const SessionFilePointer open = find_read_write_file(state, id);
-  if (!open || page_offset == padding.begin ||
-      node.page_cache.find_refresh(co_await open->file->obtain_base_version()))
-    co_return "";
-  const Result<Bytes> data = co_await open->file->read_at(
-      padding.begin, std::min(padding.end, page_offset + get_page_size()) - padding.begin);
-  if (!data || data->get_view().find_first_not_of('\0') == std::string_view::npos) co_return "";
-  std::string content(data->get_view());
-  co_await wait_unless_blocked(
-      node.page_cache, state.file_notifier.start_content_store(id, padding.begin, content), {});
-  co_return content;
-}
-
 }  // namespace
 
 Task<> announce_file_size(Request& request, std::optional<KernelNodeId> id, Attributes attributes,
@@ -183,11 +165,8 @@ Task<> prepare_truncation_reply(Request& request, KernelNodeId id, uint64_t size
   const ByteSpan padding = node.page_cache.find_cached_part({node.file_size.get_size(), size});
   if (!padding.is_empty()) {
     const uint64_t old_size = (co_await read_kernel_size(state, id)).value_or(size);
-    std::string content;
-    if (old_size < size) content = co_await fill_padding(state, id, {old_size, size});
     co_await retire_unlocked_pages(state, id, padding);
-    if (old_size < size)
-      node.page_cache.get_baselines().record_extension(old_size, std::move(content));
+    if (old_size < size) node.page_cache.get_baselines().record_extension(old_size);
   }
   // A setattr drops no page unless it changes the size. Only a page with padding needs that.
   if (const uint64_t old_size = node.file_size.get_size();

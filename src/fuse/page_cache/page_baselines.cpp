@@ -69,11 +69,8 @@ std::vector<ByteSpan> PageBaselines::list_changed_spans(uint64_t offset,
     }
     for (; position < page_end; ++position) {
       const char byte = data[position - offset];
-      const uint64_t padding_index = position - padding_offset;
-      const bool is_padding =
-          position >= padding_offset && (byte == '\0' || (padding_index < padding_content_.size() &&
-                                                          byte == padding_content_[padding_index]));
-      if (!is_padding && (!has_baseline || byte != page->second[position - page_offset])) {
+      if ((position < padding_offset || byte != '\0') &&
+          (!has_baseline || byte != page->second[position - page_offset])) {
         add_span({position, position + 1});
       }
     }

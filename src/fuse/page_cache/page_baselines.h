@@ -5,7 +5,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
 
 #include "fuse/page_cache/byte_span.h"
@@ -49,11 +48,8 @@ class PageBaselines {
     update_pages({offset, offset + data.size()}, data);
   }
   // Records that a truncation extends the file beyond `size`. The kernel writes the page at that
-  // offset back with its padding, and then drops it. The padding has zeros or `content`.
-  void record_extension(uint64_t size, std::string content = {}) {
-    padding_offset_ = size;
-    padding_content_ = std::move(content);
-  }
+  // offset back with its padding, and then drops it.
+  void record_extension(uint64_t size) { padding_offset_ = size; }
 
   // Returns the parts of a write-back that may have been stored to.
   [[nodiscard]] std::vector<ByteSpan> list_changed_spans(uint64_t offset,
@@ -68,7 +64,6 @@ class PageBaselines {
   std::map<uint64_t, std::string> pages_;
   std::list<ByteSpan> pending_unlocks_;
   std::optional<uint64_t> padding_offset_;
-  std::string padding_content_;
 };
 
 }  // namespace reelfs::fuse

@@ -8,7 +8,7 @@
 namespace reelfs::fuse {
 
 void PageBaselines::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive, (pages_, padding_offset_, padding_content_), pending_unlocks_);
+  REELFS_TRANSFER_MEMBERS(archive, (pages_, padding_offset_), pending_unlocks_);
 }
 
 void ReplacedBytes::transfer_state(auto& archive) {
