@@ -187,6 +187,24 @@ TEST_F(MountDelayedMessageTest, TruncationBesideAStatWritesNoPaddingBack) {
   EXPECT_EQ(read_file_text(open_file("b/file")), "ownnew");
 }
 
+// The kernel raises its size only after the reply, and a write-back zeroes the page beyond that.
+TEST_F(MountDelayedMessageTest, KnownIssueWriteBackKeepsTheBytesOfAnExtendingWrite) {
+  ASSERT_EQ(ftruncate(local_.get_value(), 0), 0);
+  ASSERT_TRUE(write_file_text(local_, "old"));
+  const SharedMapping mapping(local_, 3);
+  mapping.store_text(0, "1st");
+  const auto completion = start_delayed_call(
+      sizeof(fuse_write_out), [&] { EXPECT_TRUE(write_file_text(local_, "new", 3)); });
+  EXPECT_EQ(sync_file_range(local_.get_value(), 0, 0, SYNC_FILE_RANGE_WRITE), 0);
+  std::filesystem::remove(get_path("delayed"));
+  completion.wait();
+  mapping.store_text(0, "2nd");
+  ASSERT_EQ(fsync(local_.get_value()), 0);
+  const std::string content = read_file_text(open_file("b/file"));
+  if (content == "2ndnew") GTEST_SKIP() << "this kernel's write-back zeroes no padding";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "2ndnew"), "2ndnew");
+}
+
 TEST_F(MountDelayedMessageTest, TruncatingOpenWritesNoPageBackAfterItsTruncation) {
   const SharedMapping mapping(local_, 3);
   mapping.store_text(0, "old");
