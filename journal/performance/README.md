@@ -49,3 +49,4 @@ Profiles, rooflines and each change's own gain. The figures are those of their t
 - [The getattr after the lookup of a file (built and reverted)](getattr-after-lookup.md)
 - [A first launch on a slow network](slow-network-launch.md)
 - [Compaction under creates and deletions](tombstone-compactions.md)
+- [Creates and deletions beyond a hot directory's capacity](hot-directory-overload.md)

@@ -72,9 +72,10 @@ Status SpaceAdmission::check_limit(SpaceUse use, bool may_copy_rows) {
         is_lasting && has_shortage() ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
         "a metadata disk has space only for deletions, of snapshots before their files");
   }
-  // The requests that have waited together run together.
+  // The requests that have waited together run together. A removal that copies a row frees the
+  // original only in the reclamation, which would wait for an ever larger debt.
   const bool has_share =
-      use == SpaceUse::kRelease ||
+      (use == SpaceUse::kRelease && !may_copy_rows) ||
       (use == SpaceUse::kRewrite && rewrite_share_time_ > get_loop().get_time() - kCreditTimeout);
   if (!has_share && compute_credit_delay(leadership_.get_proposed_bytes()) > kCreditBurst)
     return make_rate_error(limit);

@@ -41,3 +41,12 @@
 - [A repeated import gave a private copy the permissions of a mount point](import-opens-copy-of-unmounted-directory.md)
 - [A cached directory stayed writable after its export had become read-only](cached-access-outlasts-export.md)
 - [An open below an export searches all earlier links, and fails for a replaced name](open-searches-all-links.md)
+- [A mount changed the attributes of a file that had left its export](attributes-outside-export.md)
+- [The exports inside a snapshot did not apply over NFS](exports-in-snapshots.md)
+- [`import` from an NFSv4 mount narrowed the group bits](import-narrows-the-mask.md)
+- [A leader with an old map can leave a link unrecorded during the upgrade](link-scan-misses-stale-leader.md)
+- [A descriptor listed a private directory after its session had ended](listing-outlasts-session.md)
+- [An outage of the name service gave a user the client's groups](name-service-outage.md)
+- [An open NFS file lost its data when it returned to a read-only export](open-forgets-its-export.md)
+- [A mount became writable after `remount,ro`](remount-becomes-writable.md)
+- [Nodes granted rights after the command that removed them had returned](stale-map-confirmation.md)

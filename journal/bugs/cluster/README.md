@@ -59,7 +59,8 @@
 - [While commits stalled, the healthy leader grew by 23 GiB per hour](stalled-commits-exhaust-memory.md)
 - [While commits stalled, connected clients lost their locks](stalled-commits-expire-connected-clients.md)
 - [A `chmod` of a widely cached directory caused elections, and a recursive one slowed moves](chmod-of-wide-directory-causes-elections.md)
-- [Handshakes of 3,000 clients outlast an overload, and sessions expire (open)](handshake-storm-outlasts-overload.md)
+- [Handshakes of 3,000 clients outlast an overload, and sessions expire (partly fixed)](handshake-storm-outlasts-overload.md)
 - [Each lock call on a file took time in proportion to its holders and waiters](locks-of-one-file-are-quadratic.md)
 - [A queue of thousands of changes for one name or inode stopped draining](queue-for-one-name-collapses.md)
 - [Three appended fields broke the rolling upgrade](appended-fields-break-upgrade.md)
+- [Above 262,144 locks on a shard, each lock call reloaded all locks of its file](lock-cache-thrashes.md)

@@ -40,3 +40,8 @@
 - [A write with a restored modification time was invisible to other mounts](restored-time-hides-write.md)
 - [An append of at most 1 MiB was torn by another mount's appends](torn-append.md)
 - [One refused commit made a scattered writer collapse for minutes](refused-commit-stalls-scattered-writer.md)
+- [An extension by `ftruncate` exposed the padding of a dirty page (open)](dirty-page-exposes-padding.md)
+- [Every write to a file that keeps its setgid bit was a commit](setgid-file-commits-each-write.md)
+- [A truncation beside a `stat` wrote zeros over another mount's append](truncation-beside-stat-writes-padding.md)
+- [A write-back zeroes an extending write to a dirty mapped page (open)](write-back-zeroes-extending-write.md)
+- [`write` gives `EFAULT` for a buffer in device memory (open)](write-from-device-memory.md)

@@ -21,3 +21,8 @@
 - [A client stayed slow after a double failure](slow-client-after-double-failure.md)
 - [The daemon kept a record for each caller of `stat`](stat-callers-accumulate.md)
 - [A restart lost the signal of a blocking lock call](restart-loses-interrupt.md)
+- [The daemon kept the descriptors of its caller](inherited-descriptors.md)
+- [A killed daemon did not exit during the removal of an open file](killed-daemon-does-not-exit.md)
+- [A dead mount was not replaced through `PATH/.`](mount-point-ends-in-a-dot.md)
+- [A mount with over 1,048,576 open files expired](open-files-expire-session.md)
+- [A daemon that was stopped during an outage stored no loss mark](stopped-daemon-stores-no-mark.md)

@@ -32,3 +32,5 @@
 - [After `O_TRUNC` had overlapped a write, a lock holder saw an empty file](truncating-open-resets-size.md)
 - [Each unlock opens and syncs every cached `O_RDWR` file of its mount](unlock-opens-every-file.md)
 - [A lock's grant skipped a file whose open was running](grant-skips-running-open.md)
+- [Every lock call recalled the cached attributes of its directory](lock-recalls-its-directory.md)
+- [Before Linux 6.16, a release could miss a mapped store](release-misses-withheld-store.md)

@@ -46,3 +46,7 @@
 - [A directory's rename omitted the lost write of an evicted or hidden file](directory-rename-misses-loss.md)
 - [Another mount's rename replaced a frame with a file whose write had failed](other-mount-publishes-failed-write.md)
 - [A frame was replaced with the file of a dead daemon](dead-daemon-stores-no-mark.md)
+- [A file with a lost write replaced a frame in three more cases](loss-mark-misses-three-cases.md)
+- [A rename between two links of one file was refused](rename-between-links-is-refused.md)
+- [A local rename over a watched file sent no inotify event](rename-sends-no-inotify-event.md)
+- [A rename onto itself made a directory appear empty](self-rename-disables-directory.md)

@@ -27,7 +27,7 @@
 - [Limits and their errors differ from the documents (open for NFS locks)](133-nfs-lock-limits.md)
 - [With the default NFS options, a moved shot is at two paths (open)](136-nfs-default-options-two-paths.md)
 - [An NFS open misses a closed write while the file is open for writing (open)](137-nfs-open-beside-writer.md)
-- [An NFS lock holder sees the size from before a truncation (open)](138-nfs-lock-holder-old-size.md)
+- [An NFS lock holder sees the size from before a truncation (partly fixed)](138-nfs-lock-holder-old-size.md)
 - [NFS path walks get `ESTALE` while a shot moves (open)](139-nfs-walk-during-move.md)
 - [A delayed NFS create gave `ESTALE`, or created its file twice](delayed-nfs-create.md)
 - [`chown(-1, -1)` could undo another client's `chown`](empty-chown.md)
@@ -57,7 +57,7 @@
 - [An NFS rename over an open file is not atomic, and a failed one deletes it (open)](nfs-rename-over-open-file.md)
 - [Each NFS lock waiter delayed other locks of its user by 1 s](nfs-waiters-block-unrelated-locks.md)
 - [After its own write, an NFS client kept pages that another client had overwritten](nfs-write-hides-remote-write.md)
-- [A partly connected node blocks NFS reads (open)](partly-connected-gateway.md)
+- [A partly connected node blocks NFS reads](partly-connected-gateway.md)
 - [Two cloned NFS clients never finished their mounts](two-clones-never-mount.md)
 - [Cloned machines behind a proxy run requests twice](nfs-clones-run-requests-twice.md)
 - [A killed NFS request applies when the network returns](nfs-killed-request-outlasts-outage.md)
@@ -68,7 +68,13 @@
 - [An NFS request that equals a killed one gets its reply](nfs-equal-request-reuses-sequence.md)
 - [An expired NFS holder opens its file anew, and a machine without rows loses its data](nfs-former-holder-reopens-file.md)
 - [After slow removals, a killed NFS `unlink` applies late](nfs-killed-unlink-after-slow-removals.md)
-- [An NFS lock holder replaces the rest of a page with zeros (open)](nfs-lock-holder-zeroes-page.md)
+- [An NFS lock holder replaces the rest of a page with zeros](nfs-lock-holder-zeroes-page.md)
 - [An open through a second NFS mount writes into a removed file](nfs-open-reaches-removed-file.md)
 - [The second of two killed NFS calls applies after a network outage](nfs-second-killed-call.md)
 - [A removed open file does not outlast the expiry of an NFS machine](nfs-temporary-file-ends-with-expiry.md)
+- [After an eviction, every later `close` of a file gives `EIO` (open)](nfs-close-fails-after-eviction.md)
+- [An NFS expiry discarded two kinds of unlocked file](nfs-expiry-discards-unlocked-files.md)
+- [An expired NFS holder is not fenced after seven days, or beyond the row limits](nfs-lock-without-row-is-not-fenced.md)
+- [Two nodes without a link between them held one floating address](nfs-two-holders-of-an-address.md)
+- [One share reservation made every open read the opens of all clients](share-check-reads-every-open.md)
+- [The trash had a replaced frame only as `.nfsXXXX`](trash-has-temporary-name.md)

@@ -43,3 +43,9 @@
 - [A `recover` that has failed can still recover a shard (no fix is possible)](failed-recover-takes-effect.md)
 - [`import` replaced a file that had been saved after its listing](import-replaces-newer-save.md)
 - [A survivor that had missed a recovery repeated its epoch](survivor-repeats-epoch.md)
+- [`recover` failed if the controller had lost every replica](controller-without-survivor.md)
+- [`fsck` kept reporting deleted files, and did not name the others](fsck-reports-trashed-files.md)
+- [`.snapshot` omitted a snapshot that its shard had lost](missed-snapshot-is-omitted.md)
+- [The repair of `recover` undid later removals](repair-revives-removed-files.md)
+- [The repair made no progress above 2,000,000 inconsistent rows](repair-stops-at-two-million-suspects.md)
+- [A split during the repair stalled `recover`, and made replicas diverge](split-during-repair.md)

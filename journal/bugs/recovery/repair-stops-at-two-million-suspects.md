@@ -16,3 +16,6 @@ The files stayed unreachable, and no removed file of the cluster freed its space
 After a confirmed dangling entry, a scan rechecks up to 1,000,000 entries of new inodes. The full limit would let a busy cluster's creates truncate every scan.
 
 **Test.** `RepairsMoreRowsThanOneScanKeeps` and `RemovesMoreEntriesOfNewInodesThanOneScanRechecks` fail without the further rounds.
+
+With the tester's 3,000,000 files, `recover` made 2,025,664 repairs in 25 minutes on a busy machine, and had begun its next round when the script's timeout ended it. It was not run to its end.
+A shard makes one repair at a time, so the command stays slow.

@@ -26,3 +26,4 @@
 - [The repetition of a killed backup left temporary files in the copy](repeated-backup-keeps-temporary-file.md)
 - [`undelete` gave a path to an older directory instead of its last file](undelete-prefers-older-directory.md)
 - [Moves on slow disks prevented every snapshot](moves-starve-snapshots.md)
+- [One listing in a snapshot scanned the directory's whole history in one step](listing-scans-whole-history.md)

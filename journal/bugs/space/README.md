@@ -51,3 +51,9 @@
 - [A trash of a few bytes delayed `ENOSPC` by minutes](small-trash-delays-enospc.md)
 - [Truncated space did not return with one of three nodes down](truncation-waits-for-third-node.md)
 - [Voters left small disks too late, and new data used their margin](voters-leave-too-late.md)
+- [The 30 s below the margin used the space of the compaction](grace-period-spends-the-margin.md)
+- [Each new leader copied another large row at once](new-leaders-repeat-large-copies.md)
+- [A move within a quota caused `EDQUOT`, or suspended the quota](quota-follows-moves-slowly.md)
+- [A quota refused an overwrite in a file that begins with a hole](quota-refuses-overwrite.md)
+- [Removals under a snapshot starved the reclamation, and then got `ENOSPC`](removals-starve-the-reclamation.md)
+- [With a trash, a full cluster took 5 minutes to report `ENOSPC` (partly fixed)](trash-delays-enospc.md)
