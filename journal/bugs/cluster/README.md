@@ -64,3 +64,4 @@
 - [A queue of thousands of changes for one name or inode stopped draining](queue-for-one-name-collapses.md)
 - [Three appended fields broke the rolling upgrade](appended-fields-break-upgrade.md)
 - [Above 262,144 locks on a shard, each lock call reloaded all locks of its file](lock-cache-thrashes.md)
+- [A hung first lane blocks the removals of its node's other lanes (open)](hung-lane-blocks-removals.md)

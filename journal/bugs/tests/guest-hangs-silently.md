@@ -25,3 +25,7 @@ One CPU instead of two, and a trusted TSC, gained nothing.
 **Test.** `LinuxGuestTest.KernelSurvivesPatchesOfItsRunningCode` and `LinuxGuestTest.TimeoutPrintsTheStackOfABlockedThread`.
 
 **Failed attempts.** 290 plain boots under load all succeeded. The runner then repeated a boot that took 100 s, which could not help a later hang. `sysrq-t` crashes User-Mode Linux 6.1, so the stacks come from `/proc`.
+
+**One more timeout, unexplained.** At 7e6bb938, with an unoptimized build at a load average of about 100, `DoesNotOverwriteTheContentAfterATruncatingOpen` made no end within 200 s in that same guest test; it usually takes 27 s.
+Its thread waited for a getattr in a path walk. The guest printed only nine stacks in 20 s, so something inside it probably used its CPUs. The executables were linked again during the last minute, but the test was overdue before that.
+Three further runs of the guest test, and 18 of that case, passed under the same load. So the inference above may be wrong, and the product may have a rare stall there.

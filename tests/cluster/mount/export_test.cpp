@@ -457,6 +457,16 @@ TEST_F(MountExportTest, KnownIssueSquashedRootCannotOpenAPrivateFifoWithOpenat2)
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(fifo.is_open()), "is_open");
 }
 
+TEST_F(MountExportTest, KnownIssueOpenFifoKeepsItsRightsOutsideTheExport) {
+  ASSERT_TRUE(mount_export("--read-write --no-root-squash"));
+  ASSERT_TRUE(run_script("mkfifo a/show/fifo"));
+  const FileDescriptor fifo = open_file("show/fifo", O_RDWR);
+  ASSERT_EQ(fchmod(fifo.get_value(), 0640), 0);
+  ASSERT_TRUE(run_script("mv a/show/fifo a/fifo"));
+  const int error_number = get_error_number(fchmod(fifo.get_value(), 0600));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0), "error_number");
+}
+
 TEST_F(MountExportTest, OpenDirectoryOfRootStaysReadableAfterAChmod) {
   ASSERT_TRUE(mount_export(""));
   EXPECT_TRUE(run_script(R"sh(

@@ -1,4 +1,6 @@
 // Files that many sessions have locked.
+#include <gtest/gtest-spi.h>
+
 #include "file_cluster_test.h"
 
 namespace reelfs::gateway {
@@ -74,6 +76,14 @@ CO_TEST_F(LockHoldersTest, CacheAboveItsThresholdEvictsOnlyIdleFiles) {
   }
   EXPECT_EQ(co_await count_reloaded_locks(inodes[0]), 0);
   EXPECT_EQ(co_await count_reloaded_locks(inodes[1]), kHolderCount);
+}
+
+CO_TEST_F(LockHoldersTest, KnownIssueLocksOfOneSessionShareNoLargeRow) {
+  co_await lock_new_file(0);
+  size_t largest_size = 0;
+  for (const storage::Row& row : co_await scan_rows(metadata::Key(metadata::Table::kFileLocks)))
+    largest_size = std::max(largest_size, row.value.size());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(largest_size, 1024), "largest_size");
 }
 
 CO_TEST_F(LockHoldersTest, ConflictsAndTheLimitOutlastALeaderChange) {
