@@ -14,6 +14,7 @@ Profiles, rooflines and each change's own gain. The figures are those of their t
 - [Failover storms and overload](failover-storms.md)
 - [Faults and overload under the farm](farm-faults.md)
 - [The farm at the studio's size](full-size.md)
+- [The release candidate at the studio's size](full-size-release.md)
 - [The farm on real mounts](farm.md)
 - [The speed of file data](file-data-speed.md)
 - [The packets of five voters](follower-batches.md)
