@@ -15,3 +15,4 @@
 - [The tests did not install `mount.nfs`](nfs-common-is-not-installed.md)
 - [A node served a request after the test had stopped it](stopped-node-serves-request.md)
 - [Three nodes did not start in an emulated guest](emulated-guest-starts-no-cluster.md)
+- [Two expected failures did not fail on Linux 7.3](expected-failures-depend-on-kernel.md)

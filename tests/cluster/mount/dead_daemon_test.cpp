@@ -43,7 +43,8 @@ TEST_F(MountDeadDaemonTest, ForcedUnmountEndsTheWaitForTheFence) {
   )sh"));
 }
 
-// The write needs a mark, and the invalidation of the last page waits for the read.
+// The write needs a mark, and the invalidation of the last page waits for the read. The check is
+// expected to fail unless that wait is killable, as on Linux 7.3.
 TEST_F(MountDeadDaemonTest, KnownIssueKilledDaemonExitsDuringABlockedInvalidation) {
   const Outcome outcome = run_script(fmt::format("node_pid={}", get_node(0).pid) + R"sh(
     source functions
@@ -66,15 +67,24 @@ while not all(") T " in fields for fields in read_threads(node_id, "stat")):
     pass
 os.posix_fadvise(reader, 0, 4096, os.POSIX_FADV_WILLNEED)
 threading.Thread(target=os.pwrite, args=(writer, b"x", 1 << 16)).start()
-while not any("fuse_reverse_inval_inode" in stack for stack in read_threads(daemon_id, "stack")):
-    pass
+stacks = []
+while not stacks:
+    stacks = [stack for stack in read_threads(daemon_id, "stack")
+              if "fuse_reverse_inval_inode" in stack and "invalidate_inode_pages2_range" in stack]
+if "invalidate_inode_pages2_range_killable" in stacks[0]:
+    pathlib.Path("killable").touch()
 os.kill(daemon_id, signal.SIGKILL)
 pathlib.Path("killed").touch()
 END
     until [[ -e killed ]]; do kill -0 $!; sleep 0.02; done
-    timeout 2 tail --pid=$daemon_pid -s 0.05 -f /dev/null || { echo "the daemon remains"; exit 1; }
+    if [[ -e killable ]]; then seconds=60; else seconds=2; fi
+    timeout $seconds tail --pid=$daemon_pid -s 0.05 -f /dev/null || { echo "the daemon remains"; exit 1; }
   )sh");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "the daemon remains");
+  if (std::filesystem::exists(get_path("killable"))) {
+    EXPECT_TRUE(outcome);
+  } else {
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome), "the daemon remains");
+  }
 }
 
 using MountStartedChangeTest = MountSemanticsTest;

@@ -1,7 +1,9 @@
 // Each last check is expected to fail; see README.md and docs/linux-limits.md.
 #include <gtest/gtest-spi.h>
+#include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <fstream>
 #include <sstream>
@@ -37,14 +39,23 @@ TEST_F(MountKnownIssueTest, FallocateReservesSpace) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(attributes.st_blocks * 512, 1 << 20), "st_blocks");
 }
 
-// Like the buffers of many drivers, the page [vvar] is mapped with VM_PFNMAP.
-TEST_F(MountKnownIssueTest, WriteOnlyDescriptorAcceptsABufferInDeviceMemory) {
+// Returns a page that the kernel can copy but cannot pin, like the buffers of many drivers.
+// Linux 6.1 has no memfd_secret by default, and Linux 7.3 can pin the page [vvar].
+void* map_unpinnable_page() {
+  const FileDescriptor secret(static_cast<int>(syscall(SYS_memfd_secret, O_CLOEXEC)));
+  if (secret.is_open() && ftruncate(secret.get_value(), getpagesize()) == 0)
+    return mmap(nullptr, getpagesize(), PROT_READ, MAP_SHARED, secret.get_value(), 0);
   std::ifstream maps("/proc/self/maps");
   std::string line;
   while (std::getline(maps, line) && !line.ends_with("[vvar]")) {
   }
-  void* buffer = nullptr;
-  ASSERT_TRUE(std::istringstream(line) >> buffer);
+  void* page = nullptr;
+  std::istringstream(line) >> page;
+  return page;
+}
+
+TEST_F(MountKnownIssueTest, WriteOnlyDescriptorAcceptsABufferInDeviceMemory) {
+  const void* buffer = map_unpinnable_page();
   ASSERT_EQ(write(open_file("a/frame", O_RDWR | O_CREAT).get_value(), buffer, 8), 8);
   const ssize_t written_size = write(open_file("a/frame", O_WRONLY).get_value(), buffer, 8);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(written_size, 8), "written_size");

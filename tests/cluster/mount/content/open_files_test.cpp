@@ -229,7 +229,8 @@ TEST_F(MountOlderKernelTest, LockCallsKeepPagesAndWaitForNoOtherFile) {
 TEST_F(MountOlderKernelTest, SupervisorEndsTheCallsOfAKilledDaemon) {
   run_guest_tests(
       {"Signals/KilledDaemonTest.CallsFailAlthoughAnInvalidationWasWaiting/1",
-       "Signals/KilledDaemonTest.CallsFailAlthoughAnInvalidationWasWaitingForAWriteBack/0"});
+       "Signals/KilledDaemonTest.CallsFailAlthoughAnInvalidationWasWaitingForAWriteBack/0",
+       "MountDeadDaemonTest.KnownIssueKilledDaemonExitsDuringABlockedInvalidation"});
 }
 
 TEST_F(MountOlderKernelTest, LateWriteBacksTruncationsAndExpiriesCauseNoWrongContent) {
