@@ -62,6 +62,8 @@ struct SetLockRequest {
   // For an exclusive lock on the whole file. If the size has changed since, the request fails with
   // NFS4ERR_NOT_SAME; see LockReservations::claim_lock. From feature version 5.
   std::optional<CachedSize> cached_size;
+  // That failure is NFS4ERR_DELAY instead, without a claim. From feature version 5.
+  bool postpones_size_refresh = false;
 };
 
 // Returns a lock that conflicts with `lock`. While there is one, the reply is delayed for up to

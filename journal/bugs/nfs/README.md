@@ -78,3 +78,4 @@
 - [Two nodes without a link between them held one floating address](nfs-two-holders-of-an-address.md)
 - [One share reservation made every open read the opens of all clients](share-check-reads-every-open.md)
 - [The trash had a replaced frame only as `.nfsXXXX`](trash-has-temporary-name.md)
+- [A granted NFS lock was answered with `NFS4ERR_DELAY`](nfs-postponed-lock-is-granted.md)

@@ -43,6 +43,7 @@ LockReply change_lock(storage::View& view, LeaderState& files, const SetLockRequ
       files.get_lock_store().change_lock(view, request.inode, request.lock, row.was_ever_locked));
   if (change.conflict) return change.conflict;
   if (request.cached_size && !is_size_current(*request.cached_size, row, claim)) {
+    if (request.postpones_size_refresh) return make_error(NfsStatus::kDelay);
     reservations.claim_lock(request.inode, request.lock, row.change_counter);
     return make_error(NfsStatus::kNotSame);
   }

@@ -50,17 +50,11 @@ void request_notification(Compound& compound, const FileLock& lock, const StateO
 
 // A size refresh stops all calls of a machine until its requests are answered. So while one of them
 // waits, as for an unavailable shard, only the lock's caller is made to wait.
-Task<Status> postpone_size_refresh(Compound& compound, CachedSize cached_size) {
+bool has_waiting_request(Compound& compound) {
   constexpr Duration kWaitingCompoundAge = 750ms;
   const TimePoint start_time = get_loop().get_time() - compound.get_age();
-  if (!compound.get_session().has_compound_from_before(start_time - kWaitingCompoundAge) &&
-      !compound.get_services().node.stalled_clients.contains_client(compound.get_client())) {
-    co_return Status();
-  }
-  const Result<Attributes> attributes = co_await compound.read_current_attributes();
-  if (metadata::has_transient_error(attributes)) co_return make_error(attributes.error());
-  co_return attributes && attributes->size != cached_size.size ? make_error(NfsStatus::kDelay)
-                                                               : Status();
+  return compound.get_session().has_compound_from_before(start_time - kWaitingCompoundAge) ||
+         compound.get_services().node.stalled_clients.contains_client(compound.get_client());
 }
 
 // Each of the three steps is recorded, so a resend continues where the last execution stopped. A
@@ -71,13 +65,12 @@ Task<Result<bool>> try_change_lock(Compound& compound, const home::PrepareLockRe
   const InodeId inode = preparation.state.inode;
   CO_ASSIGN_OR_RETURN(const home::LockTarget target, co_await compound.call_home(preparation));
   lock.owner = target.owner;
-  if (target.cached_size)
-    CO_RETURN_IF_ERROR(co_await postpone_size_refresh(compound, *target.cached_size));
-  const Result<std::optional<FileLock>> reply = co_await compound.call_gateway(
-      SetLockRequest{.id = compound.make_request_id(OperationPhase::kExecute, attempt_index),
-                     .inode = inode,
-                     .lock = lock,
-                     .cached_size = target.cached_size});
+  const Result<std::optional<FileLock>> reply = co_await compound.call_gateway(SetLockRequest{
+      .id = compound.make_request_id(OperationPhase::kExecute, attempt_index),
+      .inode = inode,
+      .lock = lock,
+      .cached_size = target.cached_size,
+      .postpones_size_refresh = target.cached_size && has_waiting_request(compound)});
   if (has_nfs_status(reply, NfsStatus::kNotSame)) {
     record_coverage("nfs.size_refresh_started");
     CO_RETURN_IF_ERROR(co_await compound.call_home(

@@ -52,6 +52,17 @@ class NfsSizeRefresh : public NfsTest {
     const OpenedFile file = other.open_file("file");
     return other.run_compound(handle_, NfsClient::make_first_lock(file, 0, 1)).status;
   }
+  // Makes `node` leave a request unanswered: it may be a resend, and needs the name service.
+  void stall_client(NodeId node) {
+    owner_ids_[{OwnerKind::kUser, "artist"}] = make_error(ErrorCode::kUnavailable);
+    const std::string owner = encode_xdr(std::string_view("artist"));
+    const auto call =
+        nfs_.make_call(handle_, SetAttributesOperation{.attributes = {{Attribute::kOwner}, owner}});
+    nfs_.connect_to(node);
+    nfs_.send_record(call.record);
+    ASSERT_FALSE(nfs_.receive_record());
+    nfs_.connect_to(node);
+  }
 
   OpenOperation open_ = NfsClient::make_open("file");
   InodeId inode_;
@@ -151,18 +162,29 @@ TEST_F(NfsSizeRefresh, SlowClientGetsALongerClaim) {
 
 TEST_F(NfsSizeRefresh, IsPostponedAfterAnUnansweredRequest) {
   change_natively({.size = 6000});
-  // The node cannot answer the resend of a request that needs the failed name service.
-  owner_ids_[{OwnerKind::kUser, "artist"}] = make_error(ErrorCode::kUnavailable);
-  const std::string owner = encode_xdr(std::string_view("artist"));
-  const auto call =
-      nfs_.make_call(handle_, SetAttributesOperation{.attributes = {{Attribute::kOwner}, owner}});
-  ASSERT_EQ(nfs_.send_call(call).status, NfsStatus::kDelay);
-  nfs_.send_record(call.record);
-  ASSERT_FALSE(nfs_.receive_record());
-  nfs_.connect_to(NodeId(0));
+  stall_client(NodeId(0));
   EXPECT_EQ(lock_file().status, NfsStatus::kDelay);
   simulator_.run_for(10s);
   refresh_size();
+}
+
+// After NFS4ERR_DELAY, an interrupted caller would leave the lock, which CLOSE does not release.
+TEST_F(NfsSizeRefresh, ResendOfAGrantedLockIsNotPostponed) {
+  const auto lock = nfs_.make_raw_call(SequenceOperation{nfs_.session, 1, 1, 1}, handle_,
+                                       NfsClient::make_first_lock(file_, 0, kUnlimitedLockLength));
+  crash_during_call(lock, "nfs.lock_changed");
+  change_natively({.size = 6000});
+  stall_client(NodeId(1));
+  EXPECT_EQ(nfs_.send_call(lock).status, NfsStatus::kOk);
+  nfs_.close_file(file_);
+  EXPECT_FALSE(find_lock_natively(file_));
+}
+
+TEST_F(NfsSizeRefresh, ConflictIsReportedInsteadOfAPostponement) {
+  ASSERT_EQ(lock_from_other_machine(), NfsStatus::kOk);
+  change_natively({.size = 6000});
+  stall_client(NodeId(0));
+  EXPECT_EQ(lock_file().status, NfsStatus::kDenied);
 }
 
 TEST_F(NfsSizeRefresh, OpenOfAnotherProcessBeforeTheTestKeepsTheSequence) {
