@@ -2,7 +2,8 @@
 """An NFS lock holder gets an old file size if the reply to another process's earlier stat arrives after the lock.
 
 A proxy delays that reply, as a second connection can. --control delivers it before the lock.
-CASE=printed_options mounts as `reelfs export add` says.
+By default it locks a range, and with CASE=whole_file all bytes. CASE=printed_options tries both, and mounts as
+`reelfs export add` says.
 Usage: LINUX_GUEST_TOOL=... nfs_lock_holder_uses_old_size.py REELFS_BINARY EMPTY_WORK_DIRECTORY [--control]
 """
 import fcntl
@@ -13,6 +14,8 @@ from delaying_proxy import DelayingProxy
 from harness import BRIDGE_ADDRESS, BackgroundCall, Cluster, run_scenario, write_durably
 
 WHOLE_FILE_DELAY_SECONDS = 2
+# A length of 0 locks the whole file.
+LOCKED_LENGTHS_BY_CASE = {"range": [4096], "whole_file": [0], "printed_options": [4096, 0]}
 
 
 def read_size_under_lock(guest, proxy, directory, locked_length, is_control):
@@ -39,10 +42,10 @@ def check_size_under_lock(binary, work_directory, is_control):
     cluster = Cluster(binary, work_directory)
     guest, directory = cluster.start_guest(), cluster.mount_natively(0)
     proxy = DelayingProxy(cluster.addresses[0])
-    uses_printed_options = os.environ.get("CASE") == "printed_options"
-    guest.mount_nfs(BRIDGE_ADDRESS, options=cluster.get_printed_mount_options() if uses_printed_options else "lookupcache=none")
-    sizes = [read_size_under_lock(guest, proxy, directory, locked_length, is_control) for locked_length in (4096, 0)]
-    return sizes != [8, 8], f"the holders of a range and of the whole file found the end of 8 bytes at the offsets {sizes}"
+    case = os.environ.get("CASE", "range")
+    guest.mount_nfs(BRIDGE_ADDRESS, options=cluster.get_printed_mount_options() if case == "printed_options" else "lookupcache=none")
+    sizes = {length: read_size_under_lock(guest, proxy, directory, length, is_control) for length in LOCKED_LENGTHS_BY_CASE[case]}
+    return set(sizes.values()) != {8}, f"offsets of the end of 8 bytes, by locked length: {sizes}"
 
 
 run_scenario(check_size_under_lock)
