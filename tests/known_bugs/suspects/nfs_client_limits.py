@@ -6,6 +6,7 @@ CASE in the environment selects one key of CHECKS. SERVER is reelfs (default), g
 the Debian packages nfs-ganesha-vfs and nfs-kernel-server.
 """
 import collections
+import ctypes
 import fcntl
 import os
 import signal
@@ -191,11 +192,57 @@ def check_zeroed_range(guest, other, proxy):
     return zero_count > 0, f"{zero_count} appended bytes in the locked range read as zeros"
 
 
+def watch_directory(path):
+    """Returns a non-blocking inotify descriptor for IN_ALL_EVENTS."""
+    library = ctypes.CDLL(None)
+    descriptor = library.inotify_init1(os.O_NONBLOCK)
+    assert library.inotify_add_watch(descriptor, path.encode(), 0xFFF) >= 0
+    return descriptor
+
+
+def check_inotify(guest, other, proxy):
+    other.call_function(os.mkdir, "/mnt/watched")
+    watcher = guest.start_process()
+    descriptor = watcher.call_function(watch_directory, "/mnt/watched")
+    for machine, name in ((other, b"remote"), (guest, b"local")):
+        machine.call_function(write_durably, b"/mnt/watched/" + name, b"frame")
+    time.sleep(2)
+    events = watcher.call_function(os.read, descriptor, 4096)
+    return b"remote" not in events, f"has_local_event={b'local' in events} has_remote_event={b'remote' in events}"
+
+
+def check_capability(guest, other, proxy):
+    command = "setpriv --reuid 1000 --regid 1000 --clear-groups --inh-caps +dac_override --ambient-caps +dac_override cat"
+    local, remote = (guest.run_shell(f"umask 077 && printf content >{path} && {command} {path}")
+                     for path in ("/run/private", "/mnt/private"))
+    return remote != local, f"with CAP_DAC_OVERRIDE, tmpfs gives {local} and NFS gives {remote}"
+
+
+def execute_statement(statement):
+    import sqlite3
+    if "connection" not in globals():
+        globals()["connection"] = sqlite3.connect("/mnt/database", isolation_level=None)
+    try:
+        return globals()["connection"].execute(statement).fetchall()
+    except sqlite3.Error as error:
+        return str(error)
+
+
+def check_write_ahead_log(guest, other, proxy):
+    writers = [machine.start_process() for machine in (guest, other)]
+    for statement in ("PRAGMA journal_mode=WAL", "CREATE TABLE records (value)"):
+        writers[0].call_function(execute_statement, statement)
+    results = [writers[index % 2].call_function(execute_statement, f"INSERT INTO records VALUES ({index})") for index in range(20)]
+    counts = [writer.call_function(execute_statement, "SELECT count(*) FROM records") for writer in writers]
+    return counts != [[(20,)]] * 2, f"{results.count([])} of 20 inserts succeeded, and the machines count {counts}"
+
+
 SERVERS = {"reelfs": lambda cluster: cluster.addresses[0], "ganesha": start_ganesha,
            "knfsd": lambda cluster: start_knfsd(cluster).address}
 CHECKS = {"setuid": check_setuid, "parent": check_parent, "reopening": check_reopening, "appends": check_appends,
           "killed_lock": check_killed_lock, "republished_name": check_republished_name, "zeroed_page": check_zeroed_page,
-          "zeroed_range": check_zeroed_range}
+          "zeroed_range": check_zeroed_range, "inotify": check_inotify, "capability": check_capability,
+          "write_ahead_log": check_write_ahead_log}
 
 
 def check_limits(binary, work_directory, is_control):
