@@ -21,7 +21,7 @@ The existing `token` was not used, because a writable one also grants `utimes` t
 
 **The paths of reached directories** (K53) stay readable too. `getcwd` must return the path of a directory whose ancestors the caller cannot search or list, and the gateway cannot know which directories are in use.
 
-**Two regressions**, found by an independent tester (a model), are open. The fix stays, because the access was worse.
+**Two regressions**, found by an independent tester (a model), followed. They are fixed: [the first](replaced-name-is-stale.md), [the second](open-fifo-loses-rights.md).
 
 - `chmod`, `utimes`, `getxattr` and `listxattr` by path gave `ESTALE` in 7 to 8% of calls while the name was replaced about 350 times per second by files with a link outside the export, and never at 50. `link` and `truncate` had this race before.
 - An open FIFO sends no `OPEN`, so it has no proof, and `fchmod` gives `ESTALE` once it has left the export.

@@ -161,8 +161,8 @@ Task<Result<Attributes>> Session::set_attributes(SetAttributesRequest request) {
   co_return merge_local_state(std::move(attributes));
 }
 
-Task<Result<std::vector<std::string>>> Session::list_extended_attributes(Credentials credentials,
-                                                                         InodeId inode) {
+Task<Result<std::vector<std::string>>> Session::list_extended_attributes(
+    Credentials credentials, InodeId inode, std::optional<OpenToken> open_proof) {
   const std::shared_ptr<OpenInode> held = find_open_inode(inode);
   if (held && held->lacks_extended_attributes(held->get_committed_attributes())) {
     CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_attributes(inode));
@@ -171,7 +171,8 @@ Task<Result<std::vector<std::string>>> Session::list_extended_attributes(Credent
       co_return std::vector<std::string>();
     }
   }
-  co_return co_await call(ListExtendedAttributesRequest{std::move(credentials), inode});
+  co_return co_await call(ListExtendedAttributesRequest{
+      .credentials = std::move(credentials), .inode = inode, .open_proof = open_proof});
 }
 
 Task<Result<Attributes>> Session::create_directory(Credentials credentials, EntryName entry,

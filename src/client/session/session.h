@@ -92,8 +92,8 @@ class Session {
   // Flushes the inode's buffered writes first.
   Task<Result<Attributes>> set_attributes(SetAttributesRequest request);
   // For an open file that had none and is unchanged, this needs only its cached attributes.
-  Task<Result<std::vector<std::string>>> list_extended_attributes(Credentials credentials,
-                                                                  InodeId inode);
+  Task<Result<std::vector<std::string>>> list_extended_attributes(
+      Credentials credentials, InodeId inode, std::optional<OpenToken> open_proof = std::nullopt);
   Task<Result<Attributes>> create_directory(Credentials credentials, EntryName entry,
                                             uint16_t mode = 0755);
   // Creates an entry of any type without opening it.
@@ -214,7 +214,8 @@ Task<Result<typename Request::Response>> Session::call(Request request) {
   std::optional<SlotTable::Lease> slot;
   std::optional<CancelledMutations::Guard> guard;
   if constexpr (requires { request.open_proof; }) {
-    if (needs_export_check(request)) request.open_proof = co_await find_open_proof(request.inode);
+    if (needs_export_check(request) && !request.open_proof)
+      request.open_proof = co_await find_open_proof(request.inode);
   }
   if constexpr (Mutation<Request>) {
     if (!cancelled_mutations_.is_empty()) {

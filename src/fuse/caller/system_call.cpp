@@ -128,6 +128,22 @@ bool SystemCall::is_chdir() const { return is_one_of(number_, {SYS_chdir, SYS_fc
 
 bool SystemCall::is_descriptor_truncation() const { return number_ == SYS_ftruncate; }
 
+bool SystemCall::changes_open_file_attributes() const {
+  return is_one_of(number_, {SYS_fchmod, SYS_fchown}) ||
+         (number_ == SYS_utimensat && parse_registers(description_.c_str()).arguments[1] == 0);
+}
+
+bool SystemCall::links_by_name() const {
+  return number_ == SYS_link ||
+         (number_ == SYS_linkat &&
+          static_cast<int>(parse_registers(description_.c_str()).arguments[4]) == 0);
+}
+
+bool SystemCall::may_open_file() const {
+  return !is_decoded() || get_open_access_mask() != 0 ||
+         is_one_of(number_, {SYS_openat2, SYS_open_by_handle_at, SYS_io_uring_enter});
+}
+
 uint8_t SystemCall::get_open_access_mask() const {
   if (number_ == SYS_creat) return W_OK;
   if (!is_one_of(number_, {SYS_open, SYS_openat}) || (open_flags_ & O_PATH) != 0) return 0;

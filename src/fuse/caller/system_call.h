@@ -14,7 +14,7 @@ struct WriteSource {
   bool is_vector = false;
 };
 
-// The system call in which a thread waits for the mount. Every predicate but
+// The system call in which a thread waits for the mount. Every predicate but may_open_file,
 // may_keep_hidden_reference and may_lead_to_mount is false for a call that is not decoded.
 class SystemCall {
  public:
@@ -33,6 +33,12 @@ class SystemCall {
   [[nodiscard]] bool is_stat() const;
   [[nodiscard]] bool is_chdir() const;
   [[nodiscard]] bool is_descriptor_truncation() const;
+  // True for fchmod, fchown and futimens, which refuse an O_PATH descriptor.
+  [[nodiscard]] bool changes_open_file_attributes() const;
+  // False if the call is known to return no descriptor for reads or writes.
+  [[nodiscard]] bool may_open_file() const;
+  // True for a link without flags, whose source is the last component of a path.
+  [[nodiscard]] bool links_by_name() const;
   // True for an open with O_CREAT and O_EXCL.
   [[nodiscard]] bool creates_exclusively() const;
   [[nodiscard]] bool may_create_file() const;

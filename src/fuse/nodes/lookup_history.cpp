@@ -65,6 +65,10 @@ Task<bool> LookupHistory::record_lookup(pid_t thread_id, const KernelName& name,
   }
   const bool follows_lookup = thread.consecutive_name_count > 0;
   thread.add_lookup({.name = name, .inode = attributes.inode, .is_rename_name = is_rename_name});
+  if (attributes.type == FileType::kRegular) {
+    thread.link_source_inode = call.links_by_name() ? attributes.inode : InodeId();
+    if (thread.link_source_inode != InodeId()) thread.link_source_name = name;
+  }
   if (!is_directory && attributes.link_count > 1)
     thread.lookups.last.change_counter = attributes.change_counter;
   if (is_directory && call.is_rename() && !stack.is_path_walk()) {
@@ -174,17 +178,26 @@ std::optional<Attributes> LookupHistory::find_create_conflict(pid_t thread_id,
 
 Task<> LookupHistory::begin_open_retry(pid_t thread_id, uint8_t access_mask) {
   co_await begin_retry(thread_id, "");
-  obtain_thread(thread_id).retry->open_access_mask = access_mask;
+  Retry& retry = *obtain_thread(thread_id).retry;
+  retry.open_access_mask = access_mask;
+  retry.needs_open_token = true;
 }
 
-Task<uint8_t> LookupHistory::find_repeated_open(pid_t thread_id) {
-  const auto get_access_mask = [this, thread_id]() -> uint8_t {
+Task<std::optional<uint8_t>> LookupHistory::find_repeated_open(pid_t thread_id) {
+  const auto get_access_mask = [this, thread_id] {
     const std::optional<Retry>& retry = obtain_thread(thread_id).retry;
-    return retry ? retry->open_access_mask : 0;
+    return retry && retry->needs_open_token ? std::optional(retry->open_access_mask) : std::nullopt;
   };
   // This ends the retry if the thread is in another call.
-  if (get_access_mask() != 0) co_await obtain_system_call(thread_id);
+  if (get_access_mask()) co_await obtain_system_call(thread_id);
   co_return get_access_mask();
+}
+
+std::optional<KernelName> LookupHistory::take_link_source(pid_t thread_id, InodeId inode) {
+  ThreadState* thread = find_thread(thread_id);
+  if (thread == nullptr || std::exchange(thread->link_source_inode, {}) != inode)
+    return std::nullopt;
+  return std::move(thread->link_source_name);
 }
 
 // The kernel checks the parent for the rights to search and to write.

@@ -82,6 +82,8 @@ struct RecentLookups {
 struct AdmittedFile {
   InodeId inode;
   OpenToken token;
+  // See SystemCall::get_description.
+  std::string call_description;
 };
 
 class LookupHistory {
@@ -139,14 +141,19 @@ class LookupHistory {
   // Returns that entry once, during the repeated attempt. It has existed during the call, and
   // another create could fail with a second ESTALE. That attempt can end without another request.
   std::optional<Attributes> find_create_conflict(pid_t thread_id, const KernelName& name);
-  // Like begin_retry, for an open that needs the rights `access_mask`.
+  // Like begin_retry, for a call that needs an open token with the rights `access_mask`.
   Task<> begin_open_retry(pid_t thread_id, uint8_t access_mask);
-  // Returns that mask during the repeated attempt, and otherwise 0.
-  Task<uint8_t> find_repeated_open(pid_t thread_id);
+  // Returns that mask during the repeated attempt.
+  Task<std::optional<uint8_t>> find_repeated_open(pid_t thread_id);
+  // The thread's current request is the last one of its system call.
+  void end_retry(pid_t thread_id) { obtain_thread(thread_id).retry.reset(); }
   std::optional<AdmittedFile> exchange_admitted_file(pid_t thread_id,
                                                      std::optional<AdmittedFile> file) {
-    return std::exchange(obtain_thread(thread_id).admitted_file, file);
+    return std::exchange(obtain_thread(thread_id).admitted_file, std::move(file));
   }
+  // If the thread's last lookup of a regular file has found `inode` for a call with
+  // SystemCall::links_by_name, returns its name once.
+  std::optional<KernelName> take_link_source(pid_t thread_id, InodeId inode);
   // Like begin_retry, for a `call` that the kernel is repeating after the ESTALE of `lookup`.
   void record_retry(pid_t thread_id, SystemCall call, const RecentLookups::Lookup& lookup);
   // Returns the directory of that lookup once, during the repeated call, and otherwise InodeId().
@@ -200,6 +207,7 @@ class LookupHistory {
     InodeId moved_directory;
     std::unique_ptr<CreateConflict> conflict;
     uint8_t open_access_mask = 0;
+    bool needs_open_token = false;
 
     void transfer_state(auto& archive);
   };
@@ -219,6 +227,8 @@ class LookupHistory {
     bool continues_call = false;
     std::optional<KernelNodeId> checked_directory;
     std::optional<AdmittedFile> admitted_file;
+    KernelName link_source_name;
+    InodeId link_source_inode;
     // The names since the last step of a path walk. Only a rename has two.
     uint32_t consecutive_name_count = 0;
 

@@ -172,6 +172,8 @@ struct KernelNode {
   std::unique_ptr<std::string> placeholder_target;
   // The last ones that the kernel was told, if a file can be in use without a FUSE handle.
   std::unique_ptr<struct stat> last_attributes;
+  // Of a special file; see record_special_file_open.
+  std::unique_ptr<OpenToken> open_proof;
   std::optional<LinkObservation> link_observation;
   // See wait_for_unsent_write.
   std::shared_ptr<Notification> blocked_lock_wait;

@@ -4,6 +4,7 @@
 
 #include "fuse/kernel/conversions.h"
 #include "fuse/nodes/directory_attributes.h"
+#include "fuse/nodes/open_retry.h"
 #include "fuse/operations/dispatch.h"
 #include "fuse/operations/implicit_truncation.h"
 #include "fuse/page_cache/file_growth.h"
@@ -113,6 +114,7 @@ Task<Status> serve_get_attributes(Request& request, KernelNodeId node, bool has_
     request.reply_with_attributes(node, attributes);
     co_return Status();
   }
+  co_await record_special_file_open(request, node);
   CO_ASSIGN_OR_RETURN(Attributes attributes, co_await read_committed_attributes(request, node));
   // tar takes a file without blocks for one hole.
   if (attributes.allocated_bytes == 0 && attributes.size > 0 &&
@@ -140,10 +142,16 @@ Task<Status> serve_size_setattr(Request& request, KernelNodeId node) {
   co_return Status();
 }
 
-Task<Result<Attributes>> change_attributes(Request& request, SetAttributesRequest changes,
+Task<Result<Attributes>> change_attributes(Request& request, KernelNodeId node,
+                                           SetAttributesRequest changes,
                                            std::optional<HandleId> handle) {
   if (!handle) {
-    co_return co_await request.get_session()->set_attributes(std::move(changes));
+    const uint8_t access_mask = changes.size ? kAccessWrite : 0;
+    // The servers accept no `open_proof` for a truncation.
+    (changes.size ? changes.token : changes.open_proof) =
+        co_await take_open_proof(request, node, access_mask);
+    co_return co_await await_attribute_call(
+        request, node, request.get_session()->set_attributes(std::move(changes)), access_mask);
   }
   CO_ASSIGN_OR_RETURN(const auto open, co_await request.obtain_file(*handle));
   // The handle can be in a newer session than the request was when it was checked.
@@ -168,7 +176,7 @@ Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttrib
   if (handle)
     CO_RETURN_IF_ERROR(co_await exclude_implicit_truncation(request, node, *handle, changes));
   CO_ASSIGN_OR_RETURN(Attributes attributes,
-                      co_await change_attributes(request, std::move(changes), handle));
+                      co_await change_attributes(request, node, std::move(changes), handle));
   if (truncates) {
     co_await prepare_truncation_reply(request, node, attributes.size, /*holds_inode_lock=*/true);
   } else {
@@ -184,9 +192,12 @@ Task<Status> serve_set_attributes(Request& request, KernelNodeId node, SetAttrib
 Task<Status> serve_get_extended_attribute(Request& request, KernelNodeId node, std::string name,
                                           size_t capacity) {
   CO_RETURN_IF_ERROR(check_attribute_namespace(name));
-  CO_ASSIGN_OR_RETURN(const std::string value,
-                      co_await request.get_session()->call(GetExtendedAttributeRequest{
-                          request.read_credentials(), request.get_inode(node), std::move(name)}));
+  GetExtendedAttributeRequest query{request.read_credentials(), request.get_inode(node),
+                                    std::move(name)};
+  query.open_proof = co_await take_open_proof(request, node);
+  CO_ASSIGN_OR_RETURN(
+      const std::string value,
+      co_await await_attribute_call(request, node, request.get_session()->call(std::move(query))));
   reply_with_value(request.take_handle(), value, capacity);
   co_return Status();
 }
@@ -223,9 +234,12 @@ void dispatch_get_acl(fuse_req_t handle, KernelNodeId node, AclKind kind, size_t
 }
 
 Task<Status> serve_list_extended_attributes(Request& request, KernelNodeId node, size_t capacity) {
+  const std::optional<OpenToken> proof = co_await take_open_proof(request, node);
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
-                      co_await request.get_session()->list_extended_attributes(
-                          request.read_credentials(), request.get_inode(node)));
+                      co_await await_attribute_call(
+                          request, node,
+                          request.get_session()->list_extended_attributes(
+                              request.read_credentials(), request.get_inode(node), proof)));
   CO_ASSIGN_OR_RETURN(std::string list, co_await list_acl_names(request, node));
   for (const std::string& name : names) list.append(name).push_back('\0');
   reply_with_value(request.take_handle(), list, capacity);
@@ -237,7 +251,9 @@ Task<Status> serve_set_extended_attribute(Request& request, KernelNodeId node,
   CO_RETURN_IF_ERROR(check_attribute_namespace(change.name));
   change.credentials = request.read_credentials();
   change.inode = request.get_inode(node);
-  CO_RETURN_IF_ERROR(co_await request.get_session()->call(std::move(change)));
+  change.open_proof = co_await take_open_proof(request, node);
+  CO_RETURN_IF_ERROR(
+      co_await await_attribute_call(request, node, request.get_session()->call(std::move(change))));
   co_return Status();
 }
 

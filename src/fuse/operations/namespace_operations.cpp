@@ -7,6 +7,7 @@
 #include "fuse/kernel/conversions.h"
 #include "fuse/nodes/handle_lookup.h"
 #include "fuse/nodes/link_removal.h"
+#include "fuse/nodes/open_retry.h"
 #include "fuse/nodes/redundant_lookup.h"
 #include "fuse/operations/dispatch.h"
 #include "fuse/operations/publication.h"
@@ -19,6 +20,9 @@
 
 namespace reelfs::fuse {
 namespace {
+
+// No signal ends a link, so its repetitions need a limit.
+constexpr int kMaximumLinkAttemptCount = 64;
 
 KernelName make_name(fuse_ino_t parent, const char* name) { return {KernelNodeId(parent), name}; }
 
@@ -150,14 +154,48 @@ Task<Status> serve_make_node(Request& request, KernelName name, mode_t mode, dev
            .umasked_bits = static_cast<uint16_t>(mode & request.get_umask())}));
 }
 
+Task<Result<Attributes>> create_link(Request& request, InodeId inode, const KernelName& name) {
+  co_return convert_stale_to_not_found(co_await request.get_session()->link_inode(
+      request.read_credentials(), inode, request.get_entry(name)));
+}
+
+// The file `node` has lost its last link in the export since the kernel found it at `source`. No
+// token admits a link, so this links the file that has that name now.
+Task<Result<Attributes>> link_current_source(Request& request, KernelNodeId node,
+                                             const KernelName& source, const KernelName& name) {
+  const Credentials credentials = request.read_credentials();
+  const EntryName entry = request.get_entry(source);
+  const std::optional<Permissions> checked_permissions =
+      request.get_state().nodes.get_node(node).permissions.get_last_permissions();
+  Attributes refused;
+  for (int attempt = 1; attempt < kMaximumLinkAttemptCount; ++attempt) {
+    const auto found = co_await request.get_session()->lookup_entry(credentials, entry);
+    if (!found || found->type != FileType::kRegular) break;
+    if (found->inode == refused.inode && found->change_counter == refused.change_counter) break;
+    // Only the kernel applies fs.protected_hardlinks.
+    if (found->user != credentials.user && get_permissions(*found) != checked_permissions) break;
+    CO_RETURN_IF_ERROR(co_await commit_before_rename(request, source, found->inode));
+    Result<Attributes> linked = co_await create_link(request, found->inode, name);
+    if (!has_error(linked, ErrorCode::kNotFound)) co_return linked;
+    refused = *found;
+  }
+  co_return make_error(ErrorCode::kNotFound);
+}
+
 Task<Status> serve_link(Request& request, KernelNodeId node, KernelName name) {
+  MountState& state = request.get_state();
+  const InodeId inode = request.get_inode(node);
+  const auto source = state.lookups.take_link_source(request.get_thread_id(), inode);
   CO_RETURN_IF_ERROR(co_await commit_before_link(request, node));
-  CO_ASSIGN_OR_RETURN(
-      Attributes attributes,
-      convert_stale_to_not_found(co_await request.get_session()->link_inode(
-          request.read_credentials(), request.get_inode(node), request.get_entry(name))));
-  attributes.size =
-      co_await prepare_size_reply(request, std::nullopt, attributes, /*holds_inode_lock=*/true);
+  Result<Attributes> linked = co_await create_link(request, inode, name);
+  if (has_error(linked, ErrorCode::kNotFound) && source && is_file_below_export(request, node) &&
+      SystemCall(co_await read_system_call(request.get_thread_id())).links_by_name() &&
+      state.nodes.find_node(source->parent) != nullptr) {
+    linked = co_await link_current_source(request, node, *source, name);
+  }
+  CO_ASSIGN_OR_RETURN(Attributes attributes, std::move(linked));
+  attributes.size = co_await prepare_size_reply(request, std::nullopt, attributes,
+                                                /*holds_inode_lock=*/attributes.inode == inode);
   request.reply_with_entry(name, attributes);
   co_return Status();
 }

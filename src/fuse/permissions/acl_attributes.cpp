@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fuse/caller/kernel_stack.h"
+#include "fuse/nodes/open_retry.h"
 #include "protocol/acl.h"
 
 namespace reelfs::fuse {
@@ -101,8 +102,10 @@ Task<Status> serve_set_acl(Request& request, KernelNodeId id, AclKind kind,
     if (current.acls.default_acl.empty()) co_return Status();
   }
   (kind == AclKind::kAccess ? changes.access_acl : changes.default_acl) = std::move(acl);
+  changes.open_proof = co_await take_open_proof(request, id);
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await request.get_session()->set_attributes(std::move(changes)));
+                      co_await await_attribute_call(
+                          request, id, request.get_session()->set_attributes(std::move(changes))));
   request.get_state().nodes.get_node(id).permissions.observe_attributes(attributes);
   co_return Status();
 }

@@ -63,8 +63,8 @@ void KernelNode::transfer_state(auto& archive) {
       archive,
       (inode, lookup_count, creating_thread, may_have_hidden_reference, has_reused_tag,
        has_had_entry_timeout, last_file_name, may_have_other_parent, may_have_other_dentry,
-       directory, placeholder_target, last_attributes, link_observation, page_cache, file_size,
-       permissions),
+       directory, placeholder_target, last_attributes, open_proof, link_observation, page_cache,
+       file_size, permissions),
       link_removal_count, held_inode, blocked_lock_wait);
 }
 

@@ -28,14 +28,15 @@ void LookupHistory::CreateConflict::transfer_state(auto& archive) {
 }
 
 void LookupHistory::Retry::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(
-      archive, (name, system_call, last_component, moved_directory, conflict, open_access_mask));
+  REELFS_TRANSFER_MEMBERS(archive, (name, system_call, last_component, moved_directory, conflict,
+                                    open_access_mask, needs_open_token));
 }
 
 void LookupHistory::ThreadState::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive, (lookups, missing_name, retry, system_call, rename_call,
-                                    has_directory_lookup, last_request_time, continues_call,
-                                    checked_directory, admitted_file, consecutive_name_count));
+  REELFS_TRANSFER_MEMBERS(
+      archive, (lookups, missing_name, retry, system_call, rename_call, has_directory_lookup,
+                last_request_time, continues_call, checked_directory, admitted_file,
+                link_source_name, link_source_inode, consecutive_name_count));
 }
 
 void LookupHistory::transfer_state(auto& archive) {

@@ -83,6 +83,10 @@ bool Authorizer::is_admitted_by_token(const OpenRequest& request) const {
          (request.access_mask & ~token->access_mask) == 0 && is_open_proven(request.inode, token);
 }
 
+OpenToken Authorizer::issue_open_proof(SessionId session, InodeId inode) const {
+  return issue_open_token(router_.get_map(), session, inode, /*access_mask=*/0);
+}
+
 bool Authorizer::is_open_proven(InodeId inode, const std::optional<OpenToken>& proof) const {
   return proof && verify_open_token(router_.get_map(), inode, proof).has_value();
 }

@@ -52,6 +52,8 @@ class Authorizer {
   // True if OpenRequest::earlier_token is valid, and has the requested rights.
   [[nodiscard]] bool is_admitted_by_token(const OpenRequest& request) const;
 
+  // Returns a token without rights.
+  [[nodiscard]] OpenToken issue_open_proof(SessionId session, InodeId inode) const;
   // True if `proof` is a valid token of `inode`. See SetAttributesRequest::open_proof.
   [[nodiscard]] bool is_open_proven(InodeId inode, const std::optional<OpenToken>& proof) const;
 

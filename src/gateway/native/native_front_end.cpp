@@ -145,6 +145,17 @@ Task<Status> check_inode_is_exported(Authorizer& authorizer, const ClientAccess&
   co_return make_error(ErrorCode::kStaleInode, "inode {} has left the export", inode);
 }
 
+// For a special file or a symbolic link, whose token serves only as `open_proof`.
+Task<Result<OpenResponse>> open_without_rights(Gateway& gateway, SessionId session, InodeId inode) {
+  CO_ASSIGN_OR_RETURN(Attributes attributes,
+                      co_await gateway.execute_request(GetAttributesRequest{inode}));
+  if (attributes.type == FileType::kRegular || attributes.type == FileType::kDirectory)
+    co_return make_error(ErrorCode::kInvalidArgument);
+  if (attributes.link_count == 0) co_return make_error(ErrorCode::kStaleInode);
+  co_return OpenResponse{std::move(attributes),
+                         gateway.get_authorizer().issue_open_proof(session, inode)};
+}
+
 // The open's own read names a directory of the file, which the export cache usually has. The open
 // has no effect, so its response is discarded if the file is outside the export.
 Task<Result<OpenResponse>> open_exported_file(Gateway& gateway, OpenRequest request,
@@ -154,8 +165,13 @@ Task<Result<OpenResponse>> open_exported_file(Gateway& gateway, OpenRequest requ
   if (authorizer.is_admitted_by_token(request))
     co_return co_await gateway.execute_request(std::move(request));
   const std::optional<EntryName> found_entry = std::exchange(request.found_entry, std::nullopt);
+  const SessionId session = request.session;
+  const bool accepts_any_type =
+      request.access_mask == 0 && gateway.get_feature_version() >= kFeatureVersion5;
   InodeId directory;
   Result<OpenResponse> response = co_await gateway.execute_request(std::move(request), &directory);
+  if (accepts_any_type && has_error(response, ErrorCode::kInvalidArgument))
+    response = co_await open_without_rights(gateway, session, inode);
   if (is_snapshot_inode(inode) || metadata::has_transient_error(response)) co_return response;
   if (directory != InodeId()) {
     const Result<Authorization> authorization = co_await authorizer.authorize_directory(

@@ -457,14 +457,29 @@ TEST_F(MountExportTest, KnownIssueSquashedRootCannotOpenAPrivateFifoWithOpenat2)
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(fifo.is_open()), "is_open");
 }
 
-TEST_F(MountExportTest, KnownIssueOpenFifoKeepsItsRightsOutsideTheExport) {
+TEST_F(MountExportTest, OpenFifoKeepsItsRightsOutsideTheExport) {
   ASSERT_TRUE(mount_export("--read-write --no-root-squash"));
   ASSERT_TRUE(run_script("mkfifo a/show/fifo"));
   const FileDescriptor fifo = open_file("show/fifo", O_RDWR);
   ASSERT_EQ(fchmod(fifo.get_value(), 0640), 0);
+  ASSERT_TRUE(run_script("mv a/show/fifo a/fifo; reelfs mount --restart show"));
+  EXPECT_EQ(get_error_number(fchmod(fifo.get_value(), 0600)), 0);
+  EXPECT_EQ(get_error_number(fchown(fifo.get_value(), 4001, 4002)), 0);
+  EXPECT_EQ(get_error_number(futimens(fifo.get_value(), nullptr)), 0);
+  EXPECT_TRUE(run_script("test $(stat -c %a:%u:%g a/fifo) = 600:4001:4002"));
+}
+
+TEST_F(MountExportTest, ClosedFifoHasNoRightsOutsideTheExport) {
+  ASSERT_TRUE(mount_export("--read-write --no-root-squash"));
+  ASSERT_TRUE(run_script("mkfifo a/show/fifo"));
+  const FileDescriptor reference = open_file("show/fifo", O_PATH);
+  ASSERT_TRUE(open_file("show/fifo", O_RDWR).is_open());
   ASSERT_TRUE(run_script("mv a/show/fifo a/fifo"));
-  const int error_number = get_error_number(fchmod(fifo.get_value(), 0600));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0), "error_number");
+  const std::string path = fmt::format("/proc/self/fd/{}", reference.get_value());
+  EXPECT_EQ(get_error_number(chmod(path.c_str(), 0666)), ESTALE);
+  EXPECT_EQ(get_error_number(utimensat(reference.get_value(), "", nullptr, AT_EMPTY_PATH)), ESTALE);
+  const FileDescriptor reopened(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  EXPECT_EQ(get_error_number(fchmod(reopened.get_value(), 0666)), ESTALE);
 }
 
 TEST_F(MountExportTest, OpenDirectoryOfRootStaysReadableAfterAChmod) {
