@@ -104,6 +104,10 @@ Task<Status> audit_remaining_members(ClusterConnection& connection, const Cluste
                        unproven_groups.size());
 }
 
+std::string_view get_host_name(const NodeInfo& node) {
+  return std::string_view(node.address).substr(0, node.address.rfind(':'));
+}
+
 // Any failure that can pass becomes kNotEmpty.
 Task<Status> request_merge(ClusterConnection& connection, controller::MergeNodeRequest request) {
   const auto response = co_await send_command(connection, request, kControllerTimeout);
@@ -253,6 +257,19 @@ Task<Status> audit_safe_to_stop(ClusterConnection& connection, StorageTarget dis
   CO_RETURN_IF_ERROR(check_safe_to_stop(status, disk));
   co_return co_await audit_remaining_members(
       connection, status, [disk](StorageTarget target) { return target == disk; });
+}
+
+std::set<NodeId> add_colocated_nodes(const ClusterMap& map, std::set<NodeId> nodes) {
+  std::map<std::string_view, std::vector<NodeId>> nodes_by_host;
+  for (const NodeInfo& node : map.nodes) {
+    if (node.state != NodeState::kRemoved) nodes_by_host[get_host_name(node)].push_back(node.id);
+  }
+  if (nodes_by_host.size() == 1) return nodes;
+  for (const auto& [host, host_nodes] : nodes_by_host) {
+    if (std::ranges::find_first_of(host_nodes, nodes) != host_nodes.end())
+      nodes.insert(host_nodes.begin(), host_nodes.end());
+  }
+  return nodes;
 }
 
 }  // namespace reelfs::admin

@@ -37,5 +37,8 @@ Status check_safe_to_stop(const ClusterStatus& status, StorageTarget disk);
 // audit the other members of its groups against the metadata.
 Task<Status> audit_safe_to_stop(ClusterConnection& connection, std::set<NodeId> nodes);
 Task<Status> audit_safe_to_stop(ClusterConnection& connection, StorageTarget disk);
+// Returns `nodes` and the other nodes whose address has the host of one of them. Returns only
+// `nodes` if all nodes of `map` have one host, because that machine is never safe to stop.
+[[nodiscard]] std::set<NodeId> add_colocated_nodes(const ClusterMap& map, std::set<NodeId> nodes);
 
 }  // namespace reelfs::admin

@@ -4,13 +4,19 @@
 
 **Symptom.** With two nodes per machine and one dead machine, `safe-to-stop` accepted both nodes of another. All creates waited while both were stopped.
 
-**Cause.** The rebuild had put two of three voters on one machine. The runbook checked each node, and then restarted them together.
+**Cause.** The rebuild had put two of three voters on one machine. `safe-to-stop` judged one node, while operators stop machines.
 
-**First fix.** The runbook checks and restarts one node at a time. That left no check for the stop of a whole machine.
+| Attempt | Result |
+|---|---|
+| The runbook checks and restarts one node at a time | Left no check for the stop of a whole machine. A tester's script showed the bug in 3 of 3 runs. |
+| `--node` can be repeated, and those nodes are checked together | The same script still showed it. The unsafe use remained the default, and the runbook of 0.4.0 does not know the form. |
+| Always check the whole machine | Not built. It would refuse the restart of one node for as long as its machine has a majority, and every restart in a cluster on one machine. |
 
-**Fix.** `safe-to-stop` accepts `--node` several times, and checks the cluster without all of those nodes.
+**Fix.** By default the command counts all nodes with the host of a named node as stopped. `--node-only` checks only the named nodes, and a refusal names that option.
+A cluster on one host is checked by node, because its machine is never safe to stop.
 
-**Rejected.** Always checking the node's whole machine. It would refuse the restart of one node for as long as its machine has a majority, and every restart in a cluster on one machine.
-A separate command for each node still accepts each: its answer is true, and it cannot know that the other node will stop too.
+**Tests.** `SafeToStopCommandTest.RefusesANodeWhoseMachineHasAMajority` fails without the fix. `ColocatedNodesTest` covers the grouping. The tester's script passes.
 
-**Test.** `StatusTest.TwoNodesThatAreEachSafeToStopAreRefusedTogether`.
+**Cost.** A script that restarts one node at a time waits while its machine has a majority, until it gets `--node-only`. On two machines, one always has.
+
+**Remains.** Nodes of one machine with different hosts in their addresses count as separate machines, as they do for the placement.

@@ -30,6 +30,7 @@ struct NodeArguments {
 struct SafetyArguments {
   std::string config_path;
   std::vector<uint32_t> nodes;
+  bool omits_colocated_nodes = false;
 };
 
 // Returns the floating addresses that the nodes hold, in order.
@@ -127,8 +128,20 @@ Status merge_nodes(AdminClient& client, NodeId node) {
 
 Status report_safety(const SafetyArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments.config_path));
-  const std::set<NodeId> nodes(arguments.nodes.begin(), arguments.nodes.end());
-  RETURN_IF_ERROR(client->run_task(admin::audit_safe_to_stop(client->get_connection(), nodes)));
+  admin::ClusterConnection& connection = client->get_connection();
+  const std::set<NodeId> named_nodes(arguments.nodes.begin(), arguments.nodes.end());
+  const std::set<NodeId> nodes =
+      arguments.omits_colocated_nodes
+          ? named_nodes
+          : admin::add_colocated_nodes(connection.get_map(), named_nodes);
+  const Status status = client->run_task(admin::audit_safe_to_stop(connection, nodes));
+  if (has_error(status, ErrorCode::kUnavailable) && nodes != named_nodes) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{}. The other nodes of the machine count as stopped; if they keep running, "
+                      "add --node-only",
+                      status.error().message);
+  }
+  RETURN_IF_ERROR(status);
   fmt::print("Node {} {} safe to stop.\n", fmt::join(nodes, " and node "),
              nodes.size() == 1 ? "is" : "are");
   return {};
@@ -137,12 +150,15 @@ Status report_safety(const SafetyArguments& arguments) {
 void add_safety_check(CLI::App& parent) {
   auto arguments = std::make_shared<SafetyArguments>();
   CLI::App& command = *parent.add_subcommand(
-      "safe-to-stop", "Exit with 0 only if stopping the nodes leaves every majority intact.");
+      "safe-to-stop",
+      "Exit with 0 only if stopping the nodes' machines leaves every majority intact.");
   add_config_option(command, arguments->config_path, "An administrator's client.toml");
   command
       .add_option("--node", arguments->nodes,
                   "A node's id; repeat it for each that stops at the same time")
       ->required();
+  command.add_flag("--node-only", arguments->omits_colocated_nodes,
+                   "The other nodes of their machines keep running");
   set_command_action(command, [arguments] { return report_safety(*arguments); });
 }
 
