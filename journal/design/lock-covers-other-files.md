@@ -51,8 +51,8 @@ and a new leader of the lock's shard asks again. Until feature version 4 the pur
 The rules are safe and free of deadlock. It finds a violation with one phase, with a reply before the commit, if a recovered shard serves at once, and if the home shard trusts its own map.
 It therefore asks the controller for the number of shards.
 
-One violation remains: a shard that is created after the confirmation accepts the session until the next broadcast reaches it. The holder must have missed its expiry
-while a node was added, and then change a file in a directory of that shard. Making each new shard wait for every home shard was not built.
+One violation remained: a shard that was created after the confirmation accepted the session until the next broadcast reached it.
+[Its fix](../bugs/cluster/added-shard-accepts-expired-session.md) made the model six times as large.
 
 **Cost.** The locks of dead clients stay while any shard or the controller lacks a quorum.
 

@@ -11,6 +11,7 @@
 #include "controller/map_epoch.h"
 #include "controller/placement/planner.h"
 #include "controller/placement/voter_count.h"
+#include "controller/session_fences.h"
 #include "runtime/test_hooks.h"
 #include "runtime/wait_for_all.h"
 
@@ -206,6 +207,7 @@ Task<> Leader::run_planning() {
   tasks_.spawn_task(revoke_outdated_nodes());
   tasks_.spawn_task(watch_for_recovered_map());
   tasks_.spawn_task(run_schedules());
+  tasks_.spawn_task(fence_added_shards());
   const auto may_have_failed = [this](const NodeRecord& node) {
     return node.is_report_awaited && has_recent_report(node);
   };
@@ -420,6 +422,25 @@ Task<> Leader::complete_link_directories() {
   }
 }
 
+std::set<ShardId> Leader::list_unfenced_shards() const {
+  std::set<ShardId> shards;
+  if (get_map().feature_version < kFeatureVersion5) return shards;
+  for (const ShardInfo& shard : get_map().shards) {
+    if (!shard.accepts_directories && !shard.initial_disks.empty() &&
+        !fenced_shards_.contains(shard.id))
+      shards.insert(shard.id);
+  }
+  return shards;
+}
+
+Task<> Leader::fence_added_shards() {
+  while (true) {
+    while (list_unfenced_shards().empty()) co_await map_changed_.wait();
+    fenced_shards_.merge(co_await copy_session_fences(router_, list_unfenced_shards()));
+    if (!list_unfenced_shards().empty()) co_await sleep_for(options_.report_interval);
+  }
+}
+
 bool Leader::has_awaited_node_reports() const {
   return get_loop().get_time() - start_time_ >= get_report_lifetime(options_) ||
          std::ranges::all_of(get_map().nodes, [&](const NodeInfo& node) {
@@ -443,7 +464,8 @@ std::map<NodeId, NodeHealth> Leader::list_health_reports() const {
 
 Observation Leader::observe_cluster() const {
   Observation observation{.balanced_rates = balanced_rates_.get_rates(),
-                          .slow_nodes = slow_nodes_.list_slow_nodes()};
+                          .slow_nodes = slow_nodes_.list_slow_nodes(),
+                          .unfenced_shards = list_unfenced_shards()};
   for (const auto& [node, health] : list_health_reports()) {
     if (health.is_demoted) observation.slow_nodes.insert(node);
   }

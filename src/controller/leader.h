@@ -117,6 +117,9 @@ class Leader {
   Task<> revoke_outdated_nodes();
   Task<> raise_feature_version();
   Task<> complete_link_directories();
+  // Returns the unopened shards that are not in fenced_shards_.
+  [[nodiscard]] std::set<ShardId> list_unfenced_shards() const;
+  Task<> fence_added_shards();
   [[nodiscard]] bool has_recent_report(const NodeRecord& node) const;
   [[nodiscard]] bool has_awaited_node_reports() const;
   [[nodiscard]] Observation observe_cluster() const;
@@ -164,6 +167,8 @@ class Leader {
   // The nodes that usage_ counts with 0 available bytes.
   std::vector<NodeId> full_nodes_;
   HandoverMonitor handovers_{router_};
+  // The added shards for which copy_session_fences has succeeded in this term.
+  std::set<ShardId> fenced_shards_;
   RequestRates peak_rates_;
   BalancedRates balanced_rates_;
   SlowNodeDetector slow_nodes_;

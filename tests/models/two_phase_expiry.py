@@ -29,6 +29,11 @@ class State(NamedTuple):
     is_confirmed: bool = False
     is_granted: bool = False
     was_granted_before_upgrade: bool = False
+    # A forced recovery of the home shard has not ended its sessions yet.
+    is_home_recovering: bool = False
+    # The controller has been told that the session is live, so it opens NEW_SHARD without a fence.
+    has_empty_listing: bool = False
+    is_new_shard_open: bool = False
 
 
 def list_shard_steps(state: State, shard: int, variant: str) -> Iterator[State]:
@@ -57,17 +62,30 @@ def list_shard_steps(state: State, shard: int, variant: str) -> Iterator[State]:
             recovering_shards=state.recovering_shards - {shard})
 
 
+def list_controller_steps(state: State, variant: str) -> Iterator[State]:
+    has_new_shard = state.shard_count > NEW_SHARD
+    if (has_new_shard or variant == "listing_before_creation") and (
+            not state.is_home_recovering or variant == "recovering_home_lists"):
+        if not state.has_ended:
+            yield state._replace(has_empty_listing=True)
+        elif has_new_shard:
+            yield state._replace(requests=state.requests | {NEW_SHARD})
+    if has_new_shard and (state.has_empty_listing or NEW_SHARD in state.replies or not state.is_upgraded
+                          or variant == "shard_opens_without_fences"):
+        yield state._replace(is_new_shard_open=True, has_empty_listing=False)
+
+
 def list_steps(state: State, variant: str) -> Iterator[State]:
     yield state._replace(is_upgraded=True)
-    yield state._replace(has_ended=True)
+    yield state._replace(has_ended=True, is_home_recovering=False)
     yield state._replace(known_shard_count=state.shard_count)
-    if not state.has_confirmation_message or variant == "shard_added_after_confirmation":
-        yield state._replace(shard_count=NEW_SHARD + 1)
+    yield state._replace(shard_count=NEW_SHARD + 1)
+    yield from list_controller_steps(state, variant)
     # A new leader of the home shard, and its forced recovery from a survivor without the expiry.
     new_leader = state._replace(acknowledgements=frozenset(), replies=frozenset(),
                                 known_shard_count=NEW_SHARD)
     yield new_leader
-    yield new_leader._replace(has_ended=False)
+    yield new_leader._replace(has_ended=False, is_home_recovering=True)
     for shard in range(state.shard_count):
         yield from list_shard_steps(state, shard, variant)
     required_count = state.known_shard_count if variant == "trust_own_map" else state.shard_count
@@ -84,6 +102,8 @@ def is_safe(state: State, variant: str) -> bool:
     refusing_shards = state.logged_fences
     if variant != "recovered_shard_serves":
         refusing_shards |= state.recovering_shards
+    if not state.is_new_shard_open:
+        refusing_shards |= {NEW_SHARD}
     # Beside nodes of release 0.4.0, a lock fences only its own shard.
     shard_count = 1 if state.was_granted_before_upgrade else state.shard_count
     return not state.is_granted or refusing_shards >= set(range(shard_count))
@@ -111,7 +131,8 @@ def explore_states(variant: str) -> tuple[str, int]:
 def main() -> int:
     failure_count = 0
     for variant in ("implemented", "one_phase", "reply_before_commit", "trust_own_map",
-                    "recovered_shard_serves", "shard_added_after_confirmation"):
+                    "recovered_shard_serves", "shard_opens_without_fences", "listing_before_creation",
+                    "recovering_home_lists"):
         verdict, state_count = explore_states(variant)
         print(f"{variant}: {verdict} after {state_count} states")
         failure_count += verdict != ("correct" if variant == "implemented" else "unsafe")

@@ -54,6 +54,8 @@ struct Observation {
   bool is_group_planning_due = true;
   RequestRates balanced_rates;
   std::set<NodeId> slow_nodes;
+  // The added shards that may lack the fence of an expired session. See copy_session_fences.
+  std::set<ShardId> unfenced_shards;
 };
 
 }  // namespace reelfs::controller

@@ -115,7 +115,10 @@ void update_shard_states(ClusterMap& map, const Observation& observation,
       abandon_if_stuck(map, observation, *shard);
       continue;
     }
-    if (awaits_founding_voter(map, observation, *shard, *leader)) continue;
+    if (awaits_founding_voter(map, observation, *shard, *leader) ||
+        observation.unfenced_shards.contains(shard->id)) {
+      continue;
+    }
     shard->initial_disks.clear();
     if (has_settled_on_nodes(leader->group, shard->replicas)) shard->leaving_replicas.clear();
     // The lower limit for reopening keeps an estimate near the maximum from changing the map often.

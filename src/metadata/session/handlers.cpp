@@ -67,6 +67,20 @@ Task<Result<IntervalSet>> end_sessions(ShardLeader& leader, EndSessionsRequest r
   co_return get_registry(leader).list_expired_sessions();
 }
 
+Task<Result<IntervalSet>> list_expired_sessions(ShardLeader& leader,
+                                                ListExpiredSessionsRequest /*request*/) {
+  // A forced recovery can discard the end of a session, and then ends all sessions again.
+  if (leader.get_expired_sessions().get_unfenced_home_shards().contains(leader.get_shard_id())) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "shard {} has not ended its sessions after a forced recovery",
+                         leader.get_shard_id());
+  }
+  IntervalSet sessions = get_registry(leader).list_expired_sessions();
+  // A deposed leader would not know the sessions that its successor has ended.
+  CO_RETURN_IF_ERROR(co_await leader.get_leadership().confirm_step({}));
+  co_return sessions;
+}
+
 }  // namespace
 
 void register_handlers(MetadataService& service) {
@@ -83,6 +97,7 @@ void register_handlers(MetadataService& service) {
   service.register_handler(&relay_fence);
   service.register_handler(&confirm_fences);
   service.register_handler(&end_sessions);
+  service.register_handler(&list_expired_sessions);
 }
 
 }  // namespace reelfs::metadata::session

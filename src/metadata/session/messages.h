@@ -11,7 +11,8 @@
 
 namespace reelfs::metadata::session {
 
-// From a home shard to every shard, itself included. Answered when the fence is committed.
+// From a home shard to every shard, itself included, and from the controller to an added shard.
+// Answered when the fence is committed.
 struct FenceSessionsRequest {
   static constexpr MethodId kMethod{450};
   using Response = rpc::Empty;
@@ -45,6 +46,13 @@ struct ConfirmFencesRequest {
   using Response = IntervalSet;
 
   IntervalSet sessions;
+};
+
+// From the controller to a home shard, for the shards that it has added. Returns every session that
+// had ended when the request was sent. From feature version 5.
+struct ListExpiredSessionsRequest {
+  static constexpr MethodId kMethod{727};
+  using Response = IntervalSet;
 };
 
 // Method 456 is reserved.

@@ -355,6 +355,21 @@ TEST_F(PlannerTest, ShrinkingShardDropsAVoterWithAHungDisk) {
   }
 }
 
+TEST_F(PlannerTest, AddedShardOpensOnlyWithTheFencesOfExpiredSessions) {
+  create_map(3);
+  const ShardId added_shard(map_.shards.size());
+  add_nodes(1);
+  plan_round();
+  const size_t shard_count = map_.shards.size();
+  Observation observation = observe_cluster();
+  observation.unfenced_shards = {added_shard};
+  plan_map_changes(map_, observation, options_, round_++);
+  EXPECT_FALSE(map_.shards.at(added_shard.value).accepts_directories);
+  plan_round();
+  EXPECT_TRUE(map_.shards.at(added_shard.value).accepts_directories);
+  EXPECT_EQ(map_.shards.size(), shard_count);
+}
+
 TEST_F(PlannerTest, AddressOfANodeThatHasServedIsRefusedUntilItsRemoval) {
   create_map(4);
   const NodeInfo node = map_.nodes[3];
