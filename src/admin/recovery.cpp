@@ -119,6 +119,37 @@ uint64_t choose_controller_epoch(const ClusterStatus& status, NodeId survivor) {
   return epoch + 1;
 }
 
+void find_newer_map(const ClusterStatus& status, const std::vector<NodeId>& lost_nodes,
+                    RecoveryPlan& plan) {
+  plan.newest_map_version = status.nodes[plan.survivor.value]->map_version;
+  for (const NodeInfo& node : status.map->nodes) {
+    const Result<controller::NodeStatus>& answer = status.nodes[node.id.value];
+    if (!answer || answer->map_version <= plan.newest_map_version ||
+        node.state == NodeState::kRemoved || std::ranges::count(lost_nodes, node.id) > 0) {
+      continue;
+    }
+    plan.newest_map_node = node.id;
+    plan.newest_map_version = answer->map_version;
+  }
+}
+
+// The recovered controller adopts only the maps of the nodes that report to it in its first
+// seconds. Its own node is one of them, and fetches newer maps from its peers until then.
+Task<Status> wait_for_newest_map(ClusterConnection& connection, const RecoveryPlan& plan) {
+  const TimePoint deadline = get_loop().get_time() + kControllerDiscoveryTimeout;
+  while (get_loop().get_time() < deadline) {
+    const ClusterStatus status = co_await collect_status(connection);
+    const Result<controller::NodeStatus>& answer = status.nodes[plan.survivor.value];
+    if (answer && answer->map_version >= plan.newest_map_version) co_return Status();
+    co_await sleep_for(kControllerDiscoveryPollInterval);
+  }
+  co_return make_error(ErrorCode::kUnavailable,
+                       "node {0} has a newer cluster map than the controller's survivor, node {1}; "
+                       "repair the network between them, or restart node {1} with node {0} in its "
+                       "seed_addresses, and repeat this command",
+                       plan.newest_map_node.value_or(NodeId()), plan.survivor);
+}
+
 // Returns when every node that answers has a map of `recovery_epoch` that lists `survivor`.
 Task<Status> wait_for_controller_discovery(ClusterConnection& connection, NodeId survivor,
                                            uint64_t recovery_epoch) {
@@ -203,8 +234,10 @@ Result<std::vector<RecoveryPlan>> plan_recovery(const ClusterStatus& status,
       if (shard.shard == kControllerShard)
         plans.back().controller_epoch = choose_controller_epoch(status, *node);
     } else if (awaits_only_lost_nodes(shard, lost_nodes)) {
-      if (const std::optional<NodeId> survivor = choose_survivor(status, shard.shard))
-        plans.push_back({shard.shard, *survivor});
+      const std::optional<NodeId> survivor = choose_survivor(status, shard.shard);
+      if (!survivor) continue;
+      plans.push_back({shard.shard, *survivor});
+      if (shard.shard == kControllerShard) find_newer_map(status, lost_nodes, plans.back());
     }
   }
   if (plans.empty()) {
@@ -234,6 +267,7 @@ Status check_absent_nodes(const ClusterStatus& status, const std::vector<Recover
 }
 
 Task<Status> recover_shard(ClusterConnection& connection, RecoveryPlan plan) {
+  if (plan.newest_map_node) CO_RETURN_IF_ERROR(co_await wait_for_newest_map(connection, plan));
   if (plan.announcement) {
     const Status status = co_await change_cluster_map(connection, *plan.announcement);
     if (!status)

@@ -27,6 +27,9 @@ struct RecoveryPlan {
   std::optional<controller::AnnounceRecoveryRequest> announcement;
   // The recovery epoch in which the controller restarts empty.
   std::optional<uint64_t> controller_epoch;
+  // Only for the controller: the node with the newest cluster map, if `survivor` has an older one.
+  std::optional<NodeId> newest_map_node;
+  MapVersion newest_map_version;
 };
 
 // Fails if a shard that waits only for `lost_nodes` has no surviving replica, and cannot restart

@@ -16,4 +16,4 @@ In one the survivor died before the write. In the other it wrote, and was then c
 **Consequence.** The late recovery is the one that the administrator asked for, and a replica that has a leader again refuses it. It loses further data only if the lost nodes have served meanwhile.
 The manual says to keep them stopped and to repeat the command.
 
-**Test.** None: a test would have to stop a node between two of its instructions.
+**Test.** `KnownIssueFailedRecoveryHasNoEffect` cuts the survivor off between its recovery and its reply.

@@ -12,4 +12,13 @@
 
 **Cost.** Every absent node must be started or named.
 
-**Remains** (by reading). A node that answers the command, but cannot report to the controller, can still have a newer map.
+## A node that answers the command, but cannot reach the controller
+
+Its newer map was still discarded, because the recovered controller waits only a few seconds for reports. In the simulation, that undid a revocation.
+
+**Fix.** The plan records the newest map of the nodes that answer and are not lost. The command waits until the survivor's own node has fetched that map from its peers, and fails after 3 minutes.
+A request that delivers the map through the command was not built: the nodes of an unfinished upgrade would not know it.
+
+**Test.** `RecoveryPlanTest.ControllerIsNotRecoveredUntilItsSurvivorHasTheNewestMap` fails without the fix.
+
+**Cost.** A node fetches maps only from its seeds and from the nodes that share a shard with it. If none of them can get the newest map, the survivor must be restarted with another seed. The error says so.

@@ -19,4 +19,4 @@ transaction stores those entries. Only inodes that lack a name get one, so a fil
 
 **Cost.** Each split logs and keeps the moved entries once more: by calculation about 400 KB for 8,192 names of 20 bytes. One table and one field of feature version 5.
 
-**Remains.** Splits from before feature version 5 have no copy.
+**Remains.** Splits from before feature version 5 have no copy (`KnownIssueOldNamesSurviveDuringAnUpgrade`). [No change can close that](recover-from-hung-replica.md#a-second-attempt-for-the-upgrade-from-040) while a node of the older release can lead.

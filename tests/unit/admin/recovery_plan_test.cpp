@@ -1,7 +1,9 @@
 #include <gtest/gtest-spi.h>
 
+#include "admin/maintenance.h"
 #include "admin/recovery.h"
 #include "admin/snapshots.h"
+#include "client/session/directory_reader.h"
 #include "simulation/usage_check.h"
 #include "support/cluster_test.h"
 
@@ -83,6 +85,50 @@ TEST_F(RecoveryPlanTest, ControllerIsNotRecoveredWhileAnUnnamedNodeIsAbsent) {
   EXPECT_TRUE(has_error(check_absent_nodes(status, plans, lost_nodes), ErrorCode::kUnavailable));
   lost_nodes.push_back(other_node);
   EXPECT_TRUE(is_ok(check_absent_nodes(status, plans, lost_nodes)));
+}
+
+TEST_F(RecoveryPlanTest, ControllerIsNotRecoveredUntilItsSurvivorHasTheNewestMap) {
+  ClusterConnection& connection = cluster_->get_admin_connection();
+  std::vector<NodeId> lost_nodes = collect_status().map->controller.replicas;
+  NodeId other_node;
+  while (std::ranges::count(lost_nodes, other_node) > 0) other_node = other_node.get_next();
+  std::erase(lost_nodes, survivor_);
+  cluster_->get_host(survivor_).kill_process();
+  ASSERT_TRUE(is_ok(simulator_.run_task(revoke_credential(connection, {"stolen"}))));
+  for (const NodeId node : lost_nodes) cluster_->get_host(node).cut_power();
+  simulator_.get_network().partition_hosts({&cluster_->get_host(survivor_)},
+                                           {&cluster_->get_host(other_node)});
+  cluster_->start_node(survivor_);
+  simulator_.run_for(5s);
+  const RecoveryPlan plan = plan_recovery(collect_status(), lost_nodes).value().front();
+  ASSERT_EQ(plan.shard, kControllerShard);
+  EXPECT_TRUE(
+      has_error(simulator_.run_task(recover_shard(connection, plan)), ErrorCode::kUnavailable));
+  simulator_.run_for(10s);
+  simulator_.get_network().heal_partitions();
+  EXPECT_TRUE(is_ok(simulator_.run_task(recover_shard(connection, plan))));
+  simulator_.run_for(30s);
+  for (const NodeId node : {survivor_, other_node})
+    EXPECT_EQ(cluster_->get_node(node).get_map()->revocations.size(), 1);
+}
+
+TEST_F(RecoveryPlanTest, KnownIssueFailedRecoveryHasNoEffect) {
+  std::vector<NodeId> lost_nodes = collect_status().map->controller.replicas;
+  std::erase(lost_nodes, survivor_);
+  for (const NodeId node : lost_nodes) cluster_->get_host(node).cut_power();
+  simulator_.run_for(5s);
+  const RecoveryPlan plan = plan_recovery(collect_status(), lost_nodes).value().front();
+  ASSERT_EQ(plan.shard, kControllerShard);
+  const auto outcome = start_on_loop(simulator_.get_test_process().get_main_loop(),
+                                     recover_shard(cluster_->get_admin_connection(), plan));
+  ASSERT_TRUE(simulator_.run_until(
+      [&] { return simulator_.get_hooks().get_coverage_count("raft.force_recovery") > 0; }, 10s));
+  simulator_.get_network().isolate_host(cluster_->get_host(survivor_));
+  ASSERT_FALSE(simulator_.run_task(outcome.get_value()).has_value());
+  simulator_.get_network().heal_partitions();
+  simulator_.run_for(30s);
+  const bool has_leader = collect_status().shards.back().leader.has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_leader), "has_leader");
 }
 
 TEST_F(RecoveryPlanTest, ShardWithoutASurvivorDoesNotPreventTheRecoveryOfOthers) {
@@ -273,6 +319,66 @@ TEST_F(DiscardedSplitTest, DirectorySplitsAgainOnlyAfterTheRepair) {
   ASSERT_TRUE(is_ok(simulator_.run_task(load.get_value())));
   EXPECT_GT(count_splits(), initial_split_count);
   EXPECT_TRUE(is_ok(run_client(read_published_files())));
+}
+
+// A receiver loses the entries of a split, which the root's shard has erased.
+class DiscardedAdoptionTest : public RecoveryPlanTest {
+ protected:
+  static constexpr int kFileCount = 40;
+
+  void SetUp() override {}
+
+  // Some node is down at all times, so an upgrade does not complete.
+  void discard_adoption(FeatureVersion feature_version) {
+    simulation::ClusterOptions options = make_options(4);
+    options.specification.shards_per_node = 4;
+    options.specification.feature_version = feature_version;
+    options.node.metadata.splits.entry_threshold = kFileCount + 5;
+    start_cluster(options);
+    const ClusterMap map = *collect_status().map;
+    while (std::ranges::count(map.shards.front().replicas, survivor_) > 0)
+      survivor_ = survivor_.get_next();
+    cluster_->get_host(survivor_).kill_process();
+    for (int index = 0; index < kFileCount; ++index)
+      ASSERT_TRUE(is_ok(run_client(publish_file(fmt::format("/old-{}", index), 1))));
+    for (int index = 0; index < 20; ++index) {
+      ASSERT_TRUE(is_ok(run_client(
+          session_->create_entry({.entry = {kRootInode, fmt::format("new-{}", index)}}))));
+      simulator_.run_for(500ms);
+    }
+    std::vector<NodeId> lost_nodes = list_voters_of_receiver(map);
+    ASSERT_EQ(std::erase(lost_nodes, survivor_), 1);
+    for (const NodeId node : lost_nodes) cluster_->get_host(node).kill_process();
+    cluster_->start_node(survivor_);
+    ASSERT_NO_FATAL_FAILURE(recover_without_nodes(lost_nodes));
+    simulator_.run_for(5s);
+    replace_session();
+    repair_tree();
+    ASSERT_EQ(collect_status().map->feature_version, feature_version);
+  }
+
+  // Returns the voters of a shard that has an old entry, and a replica on survivor_.
+  std::vector<NodeId> list_voters_of_receiver(const ClusterMap& map) {
+    const auto layout = run_client(session_->call(GetDirectoryLayoutRequest{kRootInode})).value();
+    const auto entries = run_client(client::list_directory(*session_, {}, kRootInode)).value();
+    for (const DirectoryEntry& entry : entries) {
+      const ShardInfo& owner = map.shards[find_owner(layout, get_hash_after(entry.cookie)).value];
+      if (entry.name.starts_with("old-") && std::ranges::count(owner.replicas, survivor_) > 0)
+        return owner.replicas;
+    }
+    return {};
+  }
+};
+
+TEST_F(DiscardedAdoptionTest, OldNamesSurvive) {
+  ASSERT_NO_FATAL_FAILURE(discard_adoption(kNewestFeatureVersion));
+  EXPECT_TRUE(is_ok(run_client(read_published_files())));
+}
+
+TEST_F(DiscardedAdoptionTest, KnownIssueOldNamesSurviveDuringAnUpgrade) {
+  ASSERT_NO_FATAL_FAILURE(discard_adoption(kFeatureVersion4));
+  const Status read_status = run_client(read_published_files());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ok(read_status)), "read_status");
 }
 
 // Five of eight nodes are lost, so some shards keep their majority and others have no survivor.
