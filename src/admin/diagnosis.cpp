@@ -131,8 +131,13 @@ class Diagnosis {
                               error > 0s ? "ahead of" : "behind"),
                   "check the machine's time synchronization; file times do not use this clock");
     }
+    for (const controller::ReplicaStatus& replica : answer->replicas) {
+      if (!replica.task_failure.empty()) diagnose_task_failure(replica);
+    }
     for (const controller::DataDiskStatus& disk : answer->data_disks)
       examine_data_disk(node.id, disk);
+    if (node.is_being_drained() && answer->disk_usage.has_unread_range)
+      diagnose_unread_range(fmt::format("the disk of {}", describe_node(node.id)));
     if (node.merge_target) {
       get_problem(Health::kHealthy,
                   fmt::format("nodes are being merged into node {}", *node.merge_target),
@@ -374,6 +379,21 @@ class Diagnosis {
         "snapshots from before that; or add machines to the small racks");
   }
 
+  void diagnose_task_failure(const controller::ReplicaStatus& replica) {
+    get_problem(Health::kHealthy,
+                fmt::format("a background task fails repeatedly: {}",
+                            escape_control_characters(replica.task_failure)),
+                "see the log of the shard's leader, which restarts the task at least once a minute")
+        .shards.push_back(replica.group.shard);
+  }
+
+  void diagnose_unread_range(std::string_view disk_name) {
+    get_problem(Health::kHealthy,
+                fmt::format("{} has an unreadable range, which may hold file data", disk_name),
+                "if its drain does not finish, run 'reelfs fsck' and restore or delete the files "
+                "that it reports with an unreadable_chunk");
+  }
+
   Problem& diagnose_move() {
     return get_problem(Health::kDegraded, "copies are moving to other nodes", "wait");
   }
@@ -440,12 +460,9 @@ class Diagnosis {
       get_problem(Health::kHealthy, fmt::format("{} is full", name),
                   describe_space_remedy("remove other programs' files from the disk, add disks"));
     }
-    if (state == NodeState::kDraining && disk.usage.has_unread_range) {
-      get_problem(Health::kHealthy,
-                  fmt::format("{} has an unreadable range, which may hold file data", name),
-                  "if its drain does not finish, run 'reelfs fsck' and restore or delete the files "
-                  "that it reports with an unreadable_chunk");
-    }
+    if ((state == NodeState::kDraining || map_.nodes[node.value].is_being_drained()) &&
+        disk.usage.has_unread_range)
+      diagnose_unread_range(name);
     if (state == NodeState::kDraining) {
       get_problem(Health::kHealthy, fmt::format("{} is being drained", name),
                   fmt::format("when it is empty, run {}; {} {}",

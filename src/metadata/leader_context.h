@@ -64,8 +64,9 @@ class LeaderContext {
   // Runs the task that `create_task` returns. If that fails while the replica leads, it logs the
   // error under `name`, which is a literal, and runs a new one after a delay.
   void spawn_restarting_task(std::string_view name, std::function<Task<Status>()> create_task) {
-    spawn_task(run_with_restarts(*leadership_, name, std::move(create_task)));
+    spawn_task(run_with_restarts(*leadership_, name, std::move(create_task), task_failure_));
   }
+  [[nodiscard]] const RepeatedTaskFailure& get_task_failure() const { return task_failure_; }
 
   // See rpc::ClusterClock.
   [[nodiscard]] WallTime get_time() const { return router_.get_endpoint().get_clock().get_time(); }
@@ -120,6 +121,7 @@ class LeaderContext {
   snapshot::History history_{snapshot_state_};
   SpaceAdmission space_{router_, *leadership_, snapshot_state_};
   TrashSize trash_size_;
+  RepeatedTaskFailure task_failure_;
   TimePoint reclamation_time_ = TimePoint::min();
   Suspension suspension_ = Suspension::kNone;
   WaitList resumption_waiters_;

@@ -31,6 +31,11 @@ uint64_t MetadataService::get_tree_inode_count(ShardId shard) const {
   return std::max<int64_t>(leader->get_usage().tracker.get_root_usage().get_entry_count(), 0) + 1;
 }
 
+std::string MetadataService::describe_task_failure(ShardId shard) const {
+  const std::shared_ptr<ShardLeader> leader = find_recovered_leader(shard);
+  return leader ? leader->get_task_failure().get_recent_description() : std::string();
+}
+
 std::shared_ptr<ShardLeader> MetadataService::find_recovered_leader(ShardId shard) const {
   const auto iterator = led_shards_.find(shard);
   if (iterator == led_shards_.end() || !iterator->second.recovery.is_ready()) return nullptr;

@@ -34,6 +34,8 @@ class MetadataService {
   // Returns the number of inodes of the tree, or 0 unless this lane leads `shard` and that is the
   // home of the root.
   [[nodiscard]] uint64_t get_tree_inode_count(ShardId shard) const;
+  // See RepeatedTaskFailure. Empty unless this lane leads `shard`.
+  [[nodiscard]] std::string describe_task_failure(ShardId shard) const;
 
  private:
   struct LedShard {

@@ -84,6 +84,8 @@ controller::NodeStatus Lane::get_status() const {
     replica.trash = metadata_service_->get_trash_size(replica.group.shard);
     if (map_holder_.get_map().has_complete_usage())
       replica.tree_inode_count = metadata_service_->get_tree_inode_count(replica.group.shard);
+    if (map_holder_.get_map().feature_version >= kFeatureVersion5)
+      replica.task_failure = metadata_service_->describe_task_failure(replica.group.shard);
   }
   return status;
 }

@@ -8,4 +8,6 @@
 
 **Test.** `RestartingTaskTest` covers the restart with a step that is too large. No test makes each of the tasks fail.
 
-**Remains.** An error that repeats is logged every minute, and is not shown by `status`.
+**A repeated error** was at first only logged. From feature version 5, the leader reports a task that has failed twice within two minutes, until two minutes after its last failure.
+`status` names the task, the error and the shards. It stays `healthy`: no copy is missing, and the procedures that wait for `healthy` would stop.
+`RestartingTaskTest.OnlyARepeatedFailureIsReportedAndExpires` and `StatusNotesTest.NamesABackgroundTaskThatFailsRepeatedly` cover the two ends of that report.

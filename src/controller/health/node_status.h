@@ -25,6 +25,8 @@ struct ReplicaStatus {
   TrashSize trash;
   // Of the leader of the root's shard, while the map has_complete_usage. From feature version 5.
   uint64_t tree_inode_count = 0;
+  // Of a leader: a background task that fails repeatedly, and its error. From feature version 5.
+  std::string task_failure;
 };
 
 struct ChunkGroupSize {

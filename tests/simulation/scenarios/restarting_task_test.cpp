@@ -21,14 +21,27 @@ class RestartingTaskTest : public SimulatedTest {
   std::shared_ptr<storage::Leadership> leadership_ =
       simulator_.run_task(store_.get_leadership(ShardId(0)));
   int run_count_ = 0;
+  RepeatedTaskFailure failure_;
 };
 
 CO_TEST_F(RestartingTaskTest, FailedTaskRunsAgainWithBackoffUntilItSucceeds) {
   const TimePoint start_time = get_loop().get_time();
-  co_await run_with_restarts(*leadership_, "test", [this] { return write_row(); });
+  co_await run_with_restarts(*leadership_, "test", [this] { return write_row(); }, failure_);
   EXPECT_EQ(run_count_, 3);
   EXPECT_GE(get_loop().get_time() - start_time, 3s);
   EXPECT_EQ(simulator_.get_hooks().get_coverage_count(kTaskRestartCoverageName), 2);
+}
+
+CO_TEST_F(RestartingTaskTest, OnlyARepeatedFailureIsReportedAndExpires) {
+  run_count_ = 1;
+  co_await run_with_restarts(*leadership_, "test", [this] { return write_row(); }, failure_);
+  EXPECT_EQ(failure_.get_recent_description(), "");
+  run_count_ = 0;
+  co_await run_with_restarts(*leadership_, "test", [this] { return write_row(); }, failure_);
+  co_await sleep_for(1min);
+  EXPECT_TRUE(failure_.get_recent_description().starts_with("test: "));
+  co_await sleep_for(1min);
+  EXPECT_EQ(failure_.get_recent_description(), "");
 }
 
 }  // namespace
