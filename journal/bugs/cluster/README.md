@@ -65,3 +65,8 @@
 - [Three appended fields broke the rolling upgrade](appended-fields-break-upgrade.md)
 - [Above 262,144 locks on a shard, each lock call reloaded all locks of its file](lock-cache-thrashes.md)
 - [A hung first lane blocks the removals of its node's other lanes (open)](hung-lane-blocks-removals.md)
+- [A shard that was added after an expiry accepted the expired session](added-shard-accepts-expired-session.md)
+- [A change that a program cancels in the client library can apply later (no fix is possible)](cancelled-change-applies-later.md)
+- [A lock call rewrites all locks of its session on the file (open)](lock-call-rewrites-session-row.md)
+- [A large partition does not split below 4 GiB of free space (open)](large-partition-needs-free-space.md)
+- [`status` did not say why the drain of a node waited for ever](node-drain-hides-unreadable-range.md)

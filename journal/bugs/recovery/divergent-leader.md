@@ -11,4 +11,5 @@ The replica stores that finding with its rows and reports it to `status`, until 
 **Tests.** `ReplicaRowsTest.LeaderWithDivergentRowsResigns` and `DivergenceOutlastsRestartsUntilTheRowsAreEqual`. Without the fixes the leader returned an inode that does not exist.
 
 **Limits.** Rows with valid checksums can differ only through a fault outside the assumptions, such as bad memory. They are served until the next comparison
-(`KnownIssueDivergentRowIsNotServedBeforeAComparison`). Preventing that requires a majority to evaluate every request. The replica is not rebuilt automatically, because it may be the only right one.
+(`KnownIssueDivergentRowIsNotServedBeforeAComparison`), and a change that is based on them reaches every replica (`KnownIssueChangeOfADivergentRowIsNotCommitted`).
+The leader cannot prevent that alone: it has the same rows and messages as in a run in which those rows are right. A majority would have to evaluate every request. The replica is not rebuilt automatically, because it may be the only right one.

@@ -1,4 +1,6 @@
 // Directories with several partitions.
+#include <gtest/gtest-spi.h>
+
 #include "client/session/directory_reader.h"
 #include "metadata/damage.h"
 #include "runtime/wait_for_all.h"
@@ -181,6 +183,15 @@ TEST_F(LargePartitionTest, PartitionAboveFourTimesTheEntryThresholdSplitsForLoad
   for (const std::string& name : hot_names_)
     owners.insert(get_home_shard(client_.create_file(directory_, name)));
   EXPECT_GT(owners.size(), 1);
+}
+
+TEST_F(LargePartitionTest, KnownIssuePartitionSplitsWithThreeGibibytesAvailable) {
+  cluster_.get_host(NodeId(0)).get_data_disk().set_capacity(uint64_t{3} << 30);
+  simulator_.run_for(5s);
+  client_.run_task(prepare_load(hot_names_));
+  simulator_.run_for(2s);
+  const uint64_t split_count = get_coverage("metadata.partition_split");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(split_count, 0), "split_count");
 }
 
 TEST_F(LargePartitionTest, InterruptedSplitLosesNoEntry) {

@@ -1,4 +1,6 @@
 // Mutations that wait for a long time, and mutations that are cancelled.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/file_system_test.h"
 
 namespace reelfs::simulation {
@@ -117,6 +119,19 @@ TEST_F(WaitingMutationTest, LateCopyOfCancelledUnlinkDoesNotRemoveTheNextFile) {
   EXPECT_TRUE(has_error(wait_for_value(other), ErrorCode::kStaleInode));
   EXPECT_TRUE(has_error(job.send_copy(request), ErrorCode::kSupersededRequest));
   EXPECT_EQ(client_.find_inode(kRootInode, "frame"), frame);
+}
+
+// The copy stands for one that a node has received before the cancellation.
+TEST_F(WaitingMutationTest, KnownIssueCancelledUnlinkDoesNotRunBeforeItsFence) {
+  TestClient job(cluster_);
+  RemoveRequest request{.entry = {kRootInode, "frame"}};
+  request.id = cancel_first_mutation(job, request);
+  simulator_.get_network().isolate_host(job.get_process().get_host());
+  client_.create_file(kRootInode, "frame");
+  static_cast<void>(client_.send_copy(request));
+  const InodeId frame = client_.find_inode(kRootInode, "frame");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(frame, InodeId()), "frame");
+  simulator_.get_network().heal_partitions();
 }
 
 TEST_F(WaitingMutationTest, CancelledTruncationIsFencedWithoutAFurtherCall) {

@@ -66,6 +66,15 @@ TEST_F(ReplicaRowsTest, KnownIssueDivergentRowIsNotServedBeforeAComparison) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
 }
 
+TEST_F(ReplicaRowsTest, KnownIssueChangeOfADivergentRowIsNotCommitted) {
+  const NodeId leader = store_divergent_inode();
+  static_cast<void>(
+      run_client(session_->call(SetAttributesRequest{.inode = kDivergentInode, .mode = 0600})));
+  cluster_->get_host(leader).kill_process();
+  const bool is_served = is_divergent_inode_served();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
+}
+
 TEST_F(ReplicaRowsTest, RecoveryIssuesNoNumberAgainWhenFewRemain) {
   const auto reserve_inodes = [&] {
     return simulator_.run_task(
