@@ -43,5 +43,5 @@
 - [An extension by `ftruncate` exposed the padding of a dirty page (open)](dirty-page-exposes-padding.md)
 - [Every write to a file that keeps its setgid bit was a commit](setgid-file-commits-each-write.md)
 - [A truncation beside a `stat` wrote zeros over another mount's append](truncation-beside-stat-writes-padding.md)
-- [A write-back zeroes an extending write to a dirty mapped page (open)](write-back-zeroes-extending-write.md)
+- [A write-back zeroed an extending write to a dirty mapped page (open for some callers)](write-back-zeroes-extending-write.md)
 - [`write` gives `EFAULT` for a buffer in device memory (open)](write-from-device-memory.md)

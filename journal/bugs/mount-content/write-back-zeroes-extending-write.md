@@ -1,17 +1,44 @@
-# A write-back zeroes an extending write to a dirty mapped page
+# A write-back zeroed an extending write to a dirty mapped page
 
-**Found by** an independent tester (a model). **Still open**; no fix was attempted, for lack of time.
+**Found by** an independent tester (a model). Fixed, except for callers whose buffer the daemon cannot read.
 
 **Symptom.** On Linux 6.18, one process stored to a mapped header and appended records to the same page with `pwrite`. While others released unrelated locks, 307 of 85,425 synced records became zeros.
 `syncfs` had the same effect. Linux 6.1 had none of 21,930.
 
-**Cause.** A cached write copies its bytes to the page, and raises the kernel's size only after the reply. A write-back in between zeroes the page beyond that size, presumably since FUSE uses iomap.
-Of 126 wrong records, 25 arrived as zeros. The others were zeroed after their request was read, and a later write-back stored that.
+**Cause.** `fuse_perform_write` copies the bytes to the page, unlocks it if it is valid, and raises the kernel's size after its last reply. From Linux 6.17 FUSE writes pages back through iomap,
+whose `iomap_writeback_handle_eof` zeroes the page beyond that size. Of 126 wrong records, 25 arrived as zeros. The others were zeroed after their request was read, and a later write-back stored that.
 
-| Option, not built | Limit |
+Debian's 7.3.11 still has this code. The development machine's build of 7.3 has a further function, `fuse_iomap_writeback_eof`, and had 0 of 11,634 wrong records without the fix.
+
+**Fix** (`fuse/page_cache/written_padding.h`). It applies to a write into the padding of a page that has been read, while the file has an `O_RDWR` descriptor.
+
+| When the page is zeroed | Remedy |
 |---|---|
-| Omit the zeros of such a write's span from write-backs, and drop the page | It misses the records that arrive as zeros. |
-| Read those from the caller's buffer | It needs `/proc`, and a call that the daemon can decode. |
-| Start the daemon's own write-backs only under the inode lock | The flusher and `sync` remain. |
+| Before the daemon reads the request | If the request has a zero in the padding, the daemon compares it with the caller's buffer, and takes the bytes from there. |
+| Until the reply | The daemon raises the kernel's size itself. A page that has had a write-back is dropped first, and new reads of it wait for the raise. Any other page is retrieved afterwards, and dropped only if it differs. |
+| After the reply | The size is already raised. If the page was not valid, its next read waits until the writer has run. |
 
-**Test.** `MountDelayedMessageTest.KnownIssueWriteBackKeepsTheBytesOfAnExtendingWrite` is an expected failure, and is skipped on a kernel without the effect.
+Wrong records beside a loop of `sync_file_range`, in QEMU guests, with 8 s per cell:
+
+| Workload | 6.18.15 | 7.2.12 | 7.3.11 |
+|---|---|---|---|
+| The writer stores, before the fix | 431 of 1,512 | 435 of 1,386 | 483 of 1,302 |
+| Another thread stores and a third reads, before the fix | 195 of 672 | 179 of 504 | 209 of 630 |
+| The same, first attempt | 4 of 168 | 1 of 168 | 0 of 168 |
+
+The first attempt missed that a reader's `getattr` or `open` raises the size too, while the zeroed page is still there. Such a raise now waits for the write. Linux 6.18 then had 0 of 714 in 50 s.
+
+| Option, not built | Why not |
+|---|---|
+| Raise the size before the copy | Only a `getxattr` of `security.capability` precedes the copy. It has no offset or length, and a larger size would show padding to readers. |
+| Drop the page during that `getxattr` | Any thread can map it again before the copy. Each write after a read would also make the next read commit. |
+| Always drop the page | The same cost, for programs without a mapping. |
+| Omit zeros from write-backs instead of withholding reads | It loses a store of zero to the new bytes. It is used only until a page that differs has been dropped. |
+
+**Tests.** The three tests of `MountWrittenPaddingTest` fail on Linux 6.18 without the fix. They also zero the page themselves, so they do not depend on the kernel's build.
+The earlier expected failure was skipped whenever the content was right, and so could not have announced a fix.
+
+**Cost.** From Linux 6.17, such a write needs two notifications, and a read of `/proc` if it has a zero. After a write-back of that page, the next store reads it again, which commits the buffered writes.
+
+**Remains.** A request that arrives with zeros equals that of a program that writes zeros, so only the buffer can tell. It is unknown for AIO, io_uring, `splice`, a 32-bit program and a caller that the daemon cannot inspect.
+`KnownIssueWriteBackBeforeTheRequestKeepsAnAsynchronousWrite` is an expected failure.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <array>
@@ -91,7 +92,13 @@ std::optional<WriteSource> SystemCall::find_write_source() const {
   const bool is_vector = is_one_of(number_, {SYS_writev, SYS_pwritev, SYS_pwritev2});
   if (!is_vector && !is_one_of(number_, {SYS_write, SYS_pwrite64})) return std::nullopt;
   const Registers registers = parse_registers(description_.c_str());
-  return WriteSource{registers.arguments[1], registers.arguments[2], is_vector};
+  WriteSource source{registers.arguments[1], registers.arguments[2], is_vector,
+                     static_cast<int>(registers.arguments[0])};
+  if (!is_one_of(number_, {SYS_write, SYS_writev}) && registers.arguments[3] != UINT64_MAX)
+    source.offset = registers.arguments[3];
+  if ((flags_ & RWF_APPEND) != 0 || overrides_append_flag())
+    source.is_append = !overrides_append_flag();
+  return source;
 }
 
 std::optional<int> SystemCall::find_posix_lock_descriptor() const {

@@ -38,9 +38,13 @@ FileNotifier::FileNotifier(KernelConnection& kernel, NodeTable& nodes, Process& 
       invalidation_pool_(process, "invalidate", kInvalidationThreadCount) {}
 
 std::shared_ptr<Notification> FileNotifier::start_invalidation(KernelNodeId node, ByteSpan span) {
-  return start_page_notification(node, [session = kernel_.get_session(), node, span] {
+  auto notification = start_page_notification(node, [session = kernel_.get_session(), node, span] {
     send_invalidation(session, node, span);
   });
+  if (KernelNode* file = nodes_.find_node(node);
+      file != nullptr && span.begin == 0 && span.end == kWholeFile.end)
+    file->page_cache.get_last_page().whole_file_drop = notification->get_completion();
+  return notification;
 }
 
 Task<> FileNotifier::invalidate_pages(KernelNodeId node, ByteSpan span) {
@@ -50,13 +54,14 @@ Task<> FileNotifier::invalidate_pages(KernelNodeId node, ByteSpan span) {
 // The kernel raises the size for a store before it copies the data, and ignores a store of no
 // bytes. So this stores one byte from a null pointer, and expects EFAULT. A real byte could
 // overwrite a newer one in a dirty page.
-std::shared_ptr<Notification> FileNotifier::start_size_store(KernelNodeId node, uint64_t size) {
-  return start_page_notification(node, [session = kernel_.get_session(), node, size] {
+std::shared_ptr<Notification> FileNotifier::start_size_store(KernelNodeId node, uint64_t size,
+                                                             bool keeps_page) {
+  return start_page_notification(node, [session = kernel_.get_session(), node, size, keeps_page] {
     write_notification(session, FUSE_NOTIFY_STORE,
                        fuse_notify_store_out{.nodeid = node.value, .offset = size - 1, .size = 1},
                        {nullptr, 1});
     // The store has left a page without content, which a reader would wait for synchronously.
-    send_invalidation(session, node, {size - 1, size});
+    if (!keeps_page) send_invalidation(session, node, {size - 1, size});
   });
 }
 

@@ -21,7 +21,9 @@ class FileNotifier {
   Task<> invalidate_pages(KernelNodeId node, ByteSpan span = kWholeFile);
   // Raises the kernel's size of the node, and changes no byte of a page. The kernel then ignores
   // the attributes in the replies to earlier requests. It can block only after it has set the size.
-  std::shared_ptr<Notification> start_size_store(KernelNodeId node, uint64_t size);
+  // Then it drops the last page, unless `keeps_page` is set.
+  std::shared_ptr<Notification> start_size_store(KernelNodeId node, uint64_t size,
+                                                 bool keeps_page = false);
   // Returns after the call that holds the kernel's inode lock of the node now has released it.
   Task<> wait_for_inode_lock(KernelNodeId node);
   std::shared_ptr<Notification> start_inode_lock_wait(KernelNodeId node);

@@ -17,6 +17,7 @@
 #include "fuse/page_cache/size_refresh.h"
 #include "fuse/page_cache/stale_pages.h"
 #include "fuse/page_cache/write_back.h"
+#include "fuse/page_cache/written_padding.h"
 #include "protocol/permissions.h"
 
 namespace reelfs::fuse {
@@ -218,12 +219,15 @@ Task<Status> serve_read(Request& request, KernelNodeId node, fuse_file_info file
   std::optional<PageCacheState::Transfer> transfer;
   Semaphore::Permit permit;
   if (is_cached) {
+    co_await page_cache.wait_while_read_is_withheld(span);
     transfer.emplace(page_cache, span);
     page_cache.mark_populated(span);
+    page_cache.get_last_page().record_valid_pages(span);
     request.get_state().file_synchronizer.get_writable_cache().record_pages(node);
     permit = co_await page_cache.acquire_read_permit(length);
     if (!co_await wait_for_unsent_write(request.get_state(), node, *transfer)) {
       page_cache.record_read(request.get_thread_id(), span);
+      co_await wait_for_preempted_writer(request.get_state(), node, span);
     }
   }
   Bytes data;

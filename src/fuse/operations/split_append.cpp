@@ -2,21 +2,15 @@
 
 #include <sys/uio.h>
 
-#include <bit>
-#include <climits>
 #include <fstream>
 #include <sstream>
 #include <utility>
 #include <vector>
 
+#include "fuse/caller/written_bytes.h"
+
 namespace reelfs::fuse {
 namespace {
-
-bool try_read_memory(pid_t thread_id, const std::vector<iovec>& sources, iovec destination) {
-  return std::cmp_equal(
-      process_vm_readv(thread_id, &destination, 1, sources.data(), sources.size(), 0),
-      destination.iov_len);
-}
 
 // The kernel shortens a write that exceeds RLIMIT_FSIZE. prlimit would need CAP_SYS_RESOURCE.
 bool is_within_size_limit(pid_t thread_id, uint64_t file_size) {
@@ -34,23 +28,17 @@ bool is_within_size_limit(pid_t thread_id, uint64_t file_size) {
 // Returns the data of the call that begins with `part`, an empty string if `part` is all of it or
 // the call is too large for one commit, and nothing if that is unknown.
 std::optional<std::string> read_whole_call(const AppendPart& part, WriteSource source) {
-  std::vector<iovec> buffers = {{std::bit_cast<void*>(source.address), source.count}};
-  if (source.is_vector) {
-    if (source.count > IOV_MAX) return std::nullopt;
-    const iovec array{buffers[0].iov_base, source.count * sizeof(iovec)};
-    buffers.resize(source.count);
-    if (!try_read_memory(part.thread_id, {array}, {buffers.data(), array.iov_len}))
-      return std::nullopt;
-  }
+  const std::optional<std::vector<iovec>> buffers = read_buffer_list(part.thread_id, source);
+  if (!buffers) return std::nullopt;
   size_t size = 0;
-  for (const iovec& buffer : buffers) {
+  for (const iovec& buffer : *buffers) {
     if (buffer.iov_len > kMaximumTransferSize - size) return std::string();
     size += buffer.iov_len;
   }
   if (size <= part.data.size()) return std::string();
   std::string data(size, '\0');
   if (!is_within_size_limit(part.thread_id, part.kernel_offset + size) ||
-      !try_read_memory(part.thread_id, buffers, {data.data(), size}) ||
+      !try_read_memory(part.thread_id, *buffers, {data.data(), size}) ||
       !data.starts_with(part.data.get_view())) {
     return std::nullopt;
   }

@@ -10,6 +10,7 @@
 #include "fuse/page_cache/file_growth.h"
 #include "fuse/page_cache/stale_pages.h"
 #include "fuse/page_cache/write_back.h"
+#include "fuse/page_cache/written_padding.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -54,6 +55,8 @@ void begin_direct_change(PageCacheState& page_cache, ByteSpan span) {
 void end_change(PageCacheState& page_cache) {
   page_cache.set_pending_write({});
   page_cache.get_replaced_bytes() = {};
+  if (auto completion = std::exchange(page_cache.get_last_page().write_completion, std::nullopt))
+    completion->set_value(true);
 }
 
 // Returns the offset of the data.
@@ -136,11 +139,13 @@ Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
   node.file_size.get_possible_sizes().record_lock_holder(write.handle);
   // The kernel can take this size although the request fails, if an earlier part has succeeded.
   node.file_size.get_possible_sizes().raise_maximum(write.get_span().end);
+  record_written_padding(request, id, write.get_span(), write.is_cached);
   if (write.is_cached) {
     node.page_cache.set_pending_write(write.get_span());
     node.page_cache.mark_populated(write.get_span());
     request.get_state().file_synchronizer.get_writable_cache().record_pages(id);
     node.page_cache.get_baselines().record_content(write.get_span(), write.data.get_view());
+    write.data = co_await restore_zeroed_bytes(request, id, write.offset, std::move(write.data));
   }
   if ((write.flags & O_APPEND) != 0) {
     write.call = SystemCall(co_await read_system_call(request.get_thread_id()));
@@ -154,10 +159,15 @@ Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
     co_await invalidate_unlocked_pages(request.get_state(), id, write.get_span());
   }
   CO_ASSIGN_OR_RETURN(const auto open, std::move(file));
+  if (LastPageState& last_page = node.page_cache.get_last_page();
+      !last_page.written_padding.is_empty() && has_read_write_handle(request.get_state(), id))
+    last_page.write_completion.emplace();
   const auto perform = write.is_cached ? perform_cached_write : perform_direct_write;
   CO_RETURN_IF_ERROR(co_await perform(request, id, *open->file, write));
   if (write.get_span().end > node.file_size.get_size())
     co_await wait_for_lowering_callers(request.get_state(), id);
+  co_await protect_written_padding(request.get_state(), id, write.offset, write.data,
+                                   write.is_cached);
   node.file_size.record_extension(write.get_span().end, open->file->get_known_size());
   // The kernel never gets the size of the whole append if its caller is killed.
   if (const auto& append = request.get_state().files.get_handle(write.handle).split_append;

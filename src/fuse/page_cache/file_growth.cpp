@@ -3,6 +3,7 @@
 #include "fuse/caller/system_call.h"
 #include "fuse/page_cache/stale_pages.h"
 #include "fuse/page_cache/write_back.h"
+#include "fuse/page_cache/written_padding.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -33,6 +34,8 @@ std::optional<KernelNodeId> observe_file_size(Request& request, std::optional<Ke
 
 Task<> store_file_size(MountState& state, KernelNodeId id, uint64_t size) {
   const SizeVersion version = find_file_size(state, id)->get_version();
+  co_await wait_for_padding_write(state, id);
+  if (!find_file_size(state, id)->needs_raise(size)) co_return;
   co_await retire_pages(state, id, kWholeFile);
   KernelFileSize* file_size = find_file_size(state, id);
   while (file_size != nullptr && file_size->is_being_lowered()) {

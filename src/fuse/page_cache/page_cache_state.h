@@ -11,6 +11,7 @@
 
 #include "client/file/change_history.h"
 #include "fuse/page_cache/byte_span.h"
+#include "fuse/page_cache/last_page.h"
 #include "fuse/page_cache/page_baselines.h"
 #include "fuse/page_cache/replaced_bytes.h"
 #include "runtime/future.h"
@@ -169,6 +170,7 @@ class PageCacheState {
   // For a truncation after which the kernel drops every page.
   void forget_pages() {
     populated_end_ = 0;
+    last_page_.valid_end = last_page_.write_back_end = 0;
     reads_of_thread_ = reads_of_other_threads_ = {};
   }
 
@@ -188,6 +190,18 @@ class PageCacheState {
     }
   }
 
+  // A read of `span` that arrives from now on does not start, so its pages have no valid content.
+  void set_withheld_reads(ByteSpan span) {
+    withheld_reads_ = span;
+    pending_write_waiters_.notify_all();
+  }
+  Task<> wait_while_read_is_withheld(ByteSpan span) {
+    while (!withheld_reads_.compute_intersection(span).is_empty()) {
+      co_await pending_write_waiters_.wait();
+    }
+  }
+
+  [[nodiscard]] LastPageState& get_last_page() { return last_page_; }
   [[nodiscard]] PageBaselines& get_baselines() { return baselines_; }
 
   void transfer_state(auto& archive);
@@ -225,10 +239,12 @@ class PageCacheState {
   ByteSpan reads_of_other_threads_;
   ReplacedBytes replaced_bytes_;
   ByteSpan pending_write_;
+  ByteSpan withheld_reads_;
   WaitList pending_write_waiters_;
   uint64_t populated_end_ = 0;
   boost::intrusive::list<Transfer, boost::intrusive::constant_time_size<false>> transfers_;
   PageBaselines baselines_;
+  LastPageState last_page_;
 };
 
 }  // namespace reelfs::fuse

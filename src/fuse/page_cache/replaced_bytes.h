@@ -20,6 +20,8 @@ class ReplacedBytes {
   // or the zeros behind it, are replaced.
   ReplacedBytes(ByteSpan span, std::string_view old_content);
 
+  [[nodiscard]] bool is_empty() const { return spans_.empty(); }
+
   // Records that the kernel has read the pages of `span` again, with the change.
   void remove_span(ByteSpan span);
 

@@ -11,6 +11,8 @@ constexpr int kBlockedNotificationPollCount = 10;
 // Ends the wait for a reader whose execve is closing the file, which needs its inode lock.
 constexpr Duration kReaderSelectionTimeout = 1s;
 
+}  // namespace
+
 // A read takes its pages first and the size second, and can be preempted in between.
 Task<> wait_for_preempted_readers(MountState& state, KernelNodeId id) {
   KernelNode* node = state.nodes.find_node(id);
@@ -25,8 +27,6 @@ Task<> wait_for_preempted_readers(MountState& state, KernelNodeId id) {
   co_await wait_for_thread_progress(state.inspection_pool,
                                     node->file_size.get_readers().list_threads());
 }
-
-}  // namespace
 
 Task<> refresh_pages(MountState& state, KernelNodeId id, client::OpenFile& file) {
   const client::BaseVersion version = co_await file.obtain_base_version();

@@ -16,6 +16,9 @@ Task<> drop_cached_pages(MountState& state, KernelNodeId id);
 // discards the pages beyond that size afterwards, even if they have new stores by then.
 Task<> wait_for_lowering_callers(MountState& state, KernelNodeId id);
 
+// Waits until no read can still copy from a page that has been dropped.
+Task<> wait_for_preempted_readers(MountState& state, KernelNodeId id);
+
 // Drops the pages of `span`, and waits until no read can still copy from them.
 Task<> retire_pages(MountState& state, KernelNodeId id, ByteSpan span);
 

@@ -273,6 +273,7 @@ Task<Status> serve_write_back(Request& request, KernelNodeId node, HandleId id, 
   const ByteSpan span{offset, offset + data.size()};
   PageCacheState& page_cache = state.nodes.get_node(node).page_cache;
   [[maybe_unused]] PageCacheState::Transfer transfer(page_cache, span);
+  page_cache.get_last_page().record_write_back(span);
   const Semaphore::Permit permit = co_await page_cache.acquire_write_back_permit();
   if (const Status status = co_await buffer_write_back(request, node, id, offset, data); !status) {
     co_await reopen_writable_handles(state, node);

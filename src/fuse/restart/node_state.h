@@ -15,14 +15,21 @@ void ReplacedBytes::transfer_state(auto& archive) {
   REELFS_TRANSFER_MEMBERS(archive, (spans_, old_content_offset_, old_content_));
 }
 
+void LastPageState::transfer_state(auto& archive) {
+  REELFS_TRANSFER_MEMBERS(
+      archive, (valid_end, whole_file_drop, write_back_end, written_padding, writer_thread_id),
+      write_completion);
+}
+
 void PageCacheState::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive,
-                          (refreshed_version_, refresh_, page_change_, invalidations_,
-                           has_kernel_invalidation_, may_have_pages_, thread_id_, reads_of_thread_,
-                           reads_of_other_threads_, replaced_bytes_, populated_end_, baselines_),
-                          is_truncating_, lock_holder_count_, truncating_open_count_,
-                          truncation_waiters_, write_back_permits_, read_permits_, pending_write_,
-                          pending_write_waiters_, transfers_);
+  REELFS_TRANSFER_MEMBERS(
+      archive,
+      (refreshed_version_, refresh_, page_change_, invalidations_, has_kernel_invalidation_,
+       may_have_pages_, thread_id_, reads_of_thread_, reads_of_other_threads_, replaced_bytes_,
+       populated_end_, baselines_, last_page_),
+      is_truncating_, lock_holder_count_, truncating_open_count_, truncation_waiters_,
+      write_back_permits_, read_permits_, pending_write_, withheld_reads_, pending_write_waiters_,
+      transfers_);
 }
 
 void EndReaders::transfer_state(auto& archive) {

@@ -1,12 +1,16 @@
 // Races for the kernel's names, sizes and pages, forced by the delay of one message of the daemon.
 #include <gtest/gtest-spi.h>
+#include <linux/aio_abi.h>
 #include <linux/fuse.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
 
 #include <functional>
 #include <future>
 
 #include "cluster/support/mount_open_files_fixture.h"
+#include "fuse/kernel/kernel_version.h"
 #include "runtime/real/wait_until.h"
 
 namespace reelfs::cluster_test {
@@ -187,22 +191,113 @@ TEST_F(MountDelayedMessageTest, TruncationBesideAStatWritesNoPaddingBack) {
   EXPECT_EQ(read_file_text(open_file("b/file")), "ownnew");
 }
 
-// The kernel raises its size only after the reply, and a write-back zeroes the page beyond that.
-TEST_F(MountDelayedMessageTest, KnownIssueWriteBackKeepsTheBytesOfAnExtendingWrite) {
-  ASSERT_EQ(ftruncate(local_.get_value(), 0), 0);
-  ASSERT_TRUE(write_file_text(local_, "old"));
-  const SharedMapping mapping(local_, 3);
-  mapping.store_text(0, "1st");
+// Some builds of Linux omit the zeroing of a write-back during a write, so these tests also do it.
+class MountWrittenPaddingTest : public MountDelayedMessageTest {
+ protected:
+  using WriteFunction = std::function<ssize_t(char* data, size_t length)>;
+
+  static constexpr off_t kHeaderSize = 3;
+  static constexpr size_t kPaddingLength = kMappedPageSize - kHeaderSize;
+
+  void SetUp() override {
+    MountDelayedMessageTest::SetUp();
+    ASSERT_EQ(ftruncate(local_.get_value(), 0), 0);
+    ASSERT_TRUE(write_file_text(local_, "old"));
+    mapping_.emplace(local_, kHeaderSize);
+    mapping_->store_text(0, "1st");
+  }
+
+  void TearDown() override {
+    mapping_.reset();
+    MountDelayedMessageTest::TearDown();
+  }
+
+  static bool can_zero_padding() { return !fuse::is_kernel_older_than("6.17"); }
+
+  void start_write_back() const {
+    const uint64_t size = read_descriptor_size(local_, AT_STATX_DONT_SYNC);
+    if (can_zero_padding()) mapping_->store_text(size, std::string(kMappedPageSize - size, '\0'));
+    EXPECT_EQ(sync_file_range(local_.get_value(), 0, 0, SYNC_FILE_RANGE_WRITE), 0);
+  }
+
+  [[nodiscard]] std::string store_and_read_remotely() const {
+    mapping_->store_text(0, "2nd");
+    EXPECT_EQ(fsync(local_.get_value()), 0);
+    return read_file_text(open_file("b/file"));
+  }
+
+  // The write-back starts when `write_data` has copied to the first page, and waits for the last
+  // byte of its buffer. Returns the number of the written bytes that are stored.
+  [[nodiscard]] size_t write_back_before_request(const WriteFunction& write_data) const {
+    EXPECT_TRUE(run_script(fmt::format("printf n%{}s '' >b/source", kMappedPageSize - 1)));
+    auto* const buffer = static_cast<char*>(mmap(
+        nullptr, 2 * kMappedPageSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    std::fill_n(buffer, kMappedPageSize, 'n');
+    EXPECT_NE(mmap(buffer + kMappedPageSize, kMappedPageSize, PROT_READ, MAP_PRIVATE | MAP_FIXED,
+                   open_file("a/source", O_RDONLY).get_value(), 0),
+              MAP_FAILED);
+    // The open may have dropped the page.
+    mapping_->store_text(0, "1st");
+    const auto completion = start_delayed_call(kMappedPageSize, [&] {
+      EXPECT_EQ(write_data(buffer + kHeaderSize, kPaddingLength + 1), kPaddingLength + 1);
+    });
+    start_write_back();
+    std::filesystem::remove(get_path("delayed"));
+    completion.wait();
+    munmap(buffer, 2 * kMappedPageSize);
+    return std::ranges::count(store_and_read_remotely().substr(kHeaderSize), 'n');
+  }
+
+  std::optional<SharedMapping> mapping_;
+};
+
+TEST_F(MountWrittenPaddingTest, WriteBackKeepsTheBytesOfAnExtendingWrite) {
   const auto completion = start_delayed_call(
-      sizeof(fuse_write_out), [&] { EXPECT_TRUE(write_file_text(local_, "new", 3)); });
-  EXPECT_EQ(sync_file_range(local_.get_value(), 0, 0, SYNC_FILE_RANGE_WRITE), 0);
+      sizeof(fuse_write_out), [&] { EXPECT_TRUE(write_file_text(local_, "new", kHeaderSize)); });
+  start_write_back();
   std::filesystem::remove(get_path("delayed"));
   completion.wait();
-  mapping.store_text(0, "2nd");
-  ASSERT_EQ(fsync(local_.get_value()), 0);
-  const std::string content = read_file_text(open_file("b/file"));
-  if (content == "2ndnew") GTEST_SKIP() << "this kernel's write-back zeroes no padding";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "2ndnew"), "2ndnew");
+  EXPECT_EQ(store_and_read_remotely(), "2ndnew");
+}
+
+TEST_F(MountWrittenPaddingTest, WriteBackBeforeTheRequestKeepsTheBytesOfAPwrite) {
+  const auto write_data = [&](char* data, size_t length) {
+    return pwrite(local_.get_value(), data, length, kHeaderSize);
+  };
+  EXPECT_EQ(write_back_before_request(write_data), kPaddingLength + 1);
+}
+
+TEST_F(MountWrittenPaddingTest, SecondWriteBackBeforeTheRequestKeepsTheBytesOfAWritev) {
+  ASSERT_EQ(mapping_->synchronize_pages(), 0);
+  ASSERT_EQ(lseek(local_.get_value(), 1, SEEK_SET), 1);
+  const auto write_data = [&](char* data, size_t length) {
+    std::string prefix = "st";
+    const std::array<iovec, 2> buffers = {{{prefix.data(), prefix.size()}, {data, length}}};
+    return writev(local_.get_value(), buffers.data(), buffers.size()) - std::ssize(prefix);
+  };
+  EXPECT_EQ(write_back_before_request(write_data), kPaddingLength + 1);
+}
+
+// The daemon cannot find the buffer of this call.
+TEST_F(MountWrittenPaddingTest, KnownIssueWriteBackBeforeTheRequestKeepsAnAsynchronousWrite) {
+  if (!can_zero_padding()) GTEST_SKIP() << "a write-back zeroes no padding before Linux 6.17";
+  const auto write_data = [&](char* data, size_t length) {
+    aio_context_t context = 0;
+    EXPECT_EQ(syscall(SYS_io_setup, 1, &context), 0);
+    iocb request{.aio_lio_opcode = IOCB_CMD_PWRITE,
+                 .aio_fildes = static_cast<uint32_t>(local_.get_value()),
+                 .aio_buf = std::bit_cast<uint64_t>(data),
+                 .aio_nbytes = length,
+                 .aio_offset = kHeaderSize};
+    iocb* requests = &request;
+    io_event event = {};
+    EXPECT_EQ(syscall(SYS_io_submit, context, 1, &requests), 1);
+    EXPECT_EQ(syscall(SYS_io_getevents, context, 1, 1, &event, nullptr), 1);
+    syscall(SYS_io_destroy, context);
+    return event.res;
+  };
+  const size_t stored_count = write_back_before_request(write_data);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stored_count, kPaddingLength + 1), "stored_count");
 }
 
 TEST_F(MountDelayedMessageTest, TruncatingOpenWritesNoPageBackAfterItsTruncation) {

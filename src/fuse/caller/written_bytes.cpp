@@ -1,0 +1,71 @@
+#include "fuse/caller/written_bytes.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <bit>
+#include <climits>
+#include <fstream>
+#include <utility>
+
+namespace reelfs::fuse {
+namespace {
+
+struct DescriptorInfo {
+  // The kernel advances it only at the end of a call.
+  uint64_t position = 0;
+  int flags = 0;
+  InodeId inode;
+};
+
+DescriptorInfo read_descriptor_info(pid_t thread_id, int descriptor) {
+  std::ifstream file(fmt::format("/proc/{0}/task/{0}/fdinfo/{1}", thread_id, descriptor));
+  DescriptorInfo info;
+  for (std::string name; file >> name;) {
+    if (name == "pos:") file >> std::dec >> info.position;
+    if (name == "flags:") file >> std::oct >> info.flags;
+    if (name == "ino:") file >> std::dec >> info.inode.value;
+  }
+  return info;
+}
+
+}  // namespace
+
+bool try_read_memory(pid_t thread_id, const std::vector<iovec>& sources, iovec destination) {
+  return std::cmp_equal(
+      process_vm_readv(thread_id, &destination, 1, sources.data(), sources.size(), 0),
+      destination.iov_len);
+}
+
+std::optional<std::vector<iovec>> read_buffer_list(pid_t thread_id, const WriteSource& source) {
+  std::vector<iovec> buffers = {{std::bit_cast<void*>(source.address), source.count}};
+  if (!source.is_vector) return buffers;
+  if (source.count > IOV_MAX) return std::nullopt;
+  const iovec array{buffers[0].iov_base, source.count * sizeof(iovec)};
+  buffers.resize(source.count);
+  if (!try_read_memory(thread_id, {array}, {buffers.data(), array.iov_len})) return std::nullopt;
+  return buffers;
+}
+
+std::optional<std::string> read_written_bytes(pid_t thread_id, const WriteSource& source,
+                                              InodeId inode, ByteSpan span) {
+  const DescriptorInfo info = read_descriptor_info(thread_id, source.descriptor);
+  const std::optional<std::vector<iovec>> buffers = read_buffer_list(thread_id, source);
+  if (info.inode != inode || !buffers) return std::nullopt;
+  const bool is_append = source.is_append.value_or((info.flags & O_APPEND) != 0);
+  uint64_t offset = is_append ? span.begin : source.offset.value_or(info.position);
+  std::vector<iovec> parts;
+  for (const iovec& buffer : *buffers) {
+    const ByteSpan part = span.compute_intersection({offset, offset + buffer.iov_len});
+    if (!part.is_empty()) {
+      const uint64_t address = std::bit_cast<uint64_t>(buffer.iov_base) + part.begin - offset;
+      parts.push_back({std::bit_cast<void*>(address), part.get_length()});
+    }
+    offset += buffer.iov_len;
+  }
+  std::string data(span.get_length(), '\0');
+  if (!try_read_memory(thread_id, parts, {data.data(), data.size()})) return std::nullopt;
+  return data;
+}
+
+}  // namespace reelfs::fuse

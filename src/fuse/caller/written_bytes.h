@@ -1,0 +1,31 @@
+// The data of a write in its caller's memory. These calls can fault, and so wait for the mount.
+#pragma once
+
+#include <sys/types.h>
+#include <sys/uio.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "fuse/caller/system_call.h"
+#include "fuse/page_cache/byte_span.h"
+
+namespace reelfs::fuse {
+
+// Requires that `sources` have as many bytes as `destination`.
+[[nodiscard]] bool try_read_memory(pid_t thread_id, const std::vector<iovec>& sources,
+                                   iovec destination);
+
+// Returns the buffers of the write, or nothing if they are unreadable.
+[[nodiscard]] std::optional<std::vector<iovec>> read_buffer_list(pid_t thread_id,
+                                                                 const WriteSource& source);
+
+// Returns the bytes that the call writes to `span` of the file `inode`, or nothing if they are
+// unknown. An append starts at the beginning of `span`.
+[[nodiscard]] std::optional<std::string> read_written_bytes(pid_t thread_id,
+                                                            const WriteSource& source,
+                                                            InodeId inode, ByteSpan span);
+
+}  // namespace reelfs::fuse
