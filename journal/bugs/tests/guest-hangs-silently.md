@@ -26,6 +26,22 @@ One CPU instead of two, and a trusted TSC, gained nothing.
 
 **Failed attempts.** 290 plain boots under load all succeeded. The runner then repeated a boot that took 100 s, which could not help a later hang. `sysrq-t` crashes User-Mode Linux 6.1, so the stacks come from `/proc`.
 
-**One more timeout, unexplained.** At 7e6bb938, with an unoptimized build at a load average of about 100, `DoesNotOverwriteTheContentAfterATruncatingOpen` made no end within 200 s in that same guest test; it usually takes 27 s.
+**One more timeout.** At 7e6bb938, with an unoptimized build at a load average of about 100, `DoesNotOverwriteTheContentAfterATruncatingOpen` made no end within 200 s in that same guest test; it usually takes 27 s.
 Its thread waited for a getattr in a path walk. The guest printed only nine stacks in 20 s, so something inside it probably used its CPUs. The executables were linked again during the last minute, but the test was overdue before that.
-Three further runs of the guest test, and 18 of that case, passed under the same load. So the inference above may be wrong, and the product may have a rare stall there.
+Three further runs of the guest test, and 18 of that case, passed under the same load.
+
+**Its likely cause is the guest's idle cost.** The timers of an idle node and two mounts take 0.23 host cores in QEMU, and 0.11 in User-Mode Linux (the preset `dev`). Only the rest of the guest's share does work.
+A load average of 100 on 32 cores leaves a share of about 0.3. That case, with up to four guests pinned to one CPU:
+
+| Host cores that the guest got | Runs | Seconds | CPU seconds |
+|---|---|---|---|
+| 0.98 | 1 | 15 | 14 |
+| 0.63 to 0.83 | 4 | 27 to 36 | 22 to 23 |
+| 0.40 | 2 | 97 to 99 | 39 to 40 |
+| 0.30 | 3 | 194 to 196 | 59 to 60 |
+| 0.25 | 4 | 277 to 299 | 67 to 75 |
+
+Every run passed. A starved guest that was still starting its cluster also printed only eight stacks in 20 s, so that observation needs no busy loop.
+Reading the truncating open, the write-backs and the getattr showed no deadlock. At a load average of 75 to 110, the whole guest test passed 56 times in User-Mode Linux, in 27 to 53 s, and 12 times in QEMU.
+
+Nothing was changed, because `make test` now gives each guest four CPUs. Two lanes instead of seven lower the idle cost only to 0.16 cores.
