@@ -34,3 +34,4 @@
 - [A lock's grant skipped a file whose open was running](grant-skips-running-open.md)
 - [Every lock call recalled the cached attributes of its directory](lock-recalls-its-directory.md)
 - [Before Linux 6.16, a release could miss a mapped store](release-misses-withheld-store.md)
+- [A lock call that failed with `EAGAIN` had held its lock for a minute](undone-grant-refuses-others.md)

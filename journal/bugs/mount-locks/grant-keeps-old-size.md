@@ -9,6 +9,7 @@ On a detached mount, `RWF_APPEND` under a lock file left 4,000 zeros in a log. N
 
 **Fix.** The refresh of the other files is part of the grant, and its error undoes that. After 2 s the lock is released, and the call waits for the files before it requests the lock again.
 The timeout doubles up to 64 s, and the call then fails with `EIO`. A downgrade keeps its lock for those 64 s, because another owner could prevent its undoing.
+That release [caused conflicts without a holder](undone-grant-refuses-others.md), and was replaced.
 
 The same mistake was in three other places. A write-only descriptor ignored the error for its own file. A grant skipped the size if an open had refreshed the pages, although that open can be killed before it reaches the size.
 A release went on after it had failed to collect the stores; their descriptors now fail. The last two have no test.

@@ -13,6 +13,10 @@
 namespace reelfs::fuse {
 namespace {
 
+// Exceeds the longest outage that a session survives.
+constexpr Duration kRefreshTimeout = 2min;
+// Longer than a failover, so that an interruption seldom undoes a grant.
+constexpr Duration kUninterruptibleDuration = 2s;
 constexpr Duration kInterruptionPollInterval = 100ms;
 // A collection can wait for an unavailable file.
 constexpr Duration kCollectionWaitTimeout = 1s;
@@ -59,21 +63,48 @@ bool may_change_file(uint32_t opcode) {
   }
 }
 
-}  // namespace
-
-Task<Status> OpenFileSynchronizer::refresh_other_files(KernelNodeId locked_node, Duration timeout,
-                                                       const client::Interruption* interruption) {
-  ++refresh_count_;
-  const TimePoint deadline = get_loop().get_time() + timeout;
-  const Future<Status> result;
-  TaskScope scope;
-  scope.spawn_task(refresh_files(locked_node, result));
-  while (!co_await result.wait_for(kInterruptionPollInterval)) {
+Task<Status> wait_for_result(Future<Status> result, const client::Interruption* interruption,
+                             TimePoint deadline) {
+  Duration interval = kUninterruptibleDuration;
+  while (!co_await result.wait_for(std::exchange(interval, kInterruptionPollInterval))) {
     if (interruption != nullptr && interruption->is_requested())
       co_return make_error(ErrorCode::kInterrupted);
     if (get_loop().get_time() >= deadline) co_return make_error(ErrorCode::kTimeout);
   }
   co_return result.take_ready_value();
+}
+
+}  // namespace
+
+Task<Status> OpenFileSynchronizer::refresh_other_files(KernelNodeId locked_node,
+                                                       const client::Interruption* interruption) {
+  ++refresh_count_;
+  const Future<Status> result;
+  TaskScope scope;
+  scope.spawn_task(refresh_files(locked_node, result));
+  co_return co_await wait_for_result(result, interruption, get_loop().get_time() + kRefreshTimeout);
+}
+
+Task<Status> OpenFileSynchronizer::wait_for_other_shards(KernelNodeId locked_node,
+                                                         const client::Interruption& interruption) {
+  const Future<Status> result;
+  TaskScope scope;
+  scope.spawn_task(probe_shards(locked_node, result));
+  co_return co_await wait_for_result(result, &interruption, TimePoint::max());
+}
+
+Task<> OpenFileSynchronizer::probe_shards(KernelNodeId locked_node, Future<Status> result) {
+  co_await confirm_current_files();
+  std::set<ShardId> shards{get_home_shard(state_.nodes.get_node(locked_node).inode)};
+  std::vector<Task<Result<SessionFilePointer>>> probes;
+  for (const HandleId id : select_handles(locked_node)) {
+    if (shards.insert(get_home_shard(state_.files.get_handle(id).current->file->get_inode()))
+            .second)
+      probes.push_back(read_file_attributes(state_, id));
+  }
+  // The refresh meets the same errors.
+  co_await wait_for_all(std::move(probes));
+  result.set_value(Status());
 }
 
 // Returns one handle of each node, from the current session if there is one.

@@ -29,8 +29,12 @@ class OpenFileSynchronizer {
 
   // Updates the size and the pages of each file that another client has changed. After an error,
   // which can be kTimeout or kInterrupted, a file can be out of date, so no lock may be granted.
-  Task<Status> refresh_other_files(KernelNodeId locked_node, Duration timeout,
-                                   const client::Interruption* interruption = nullptr);
+  Task<Status> refresh_other_files(KernelNodeId locked_node,
+                                   const client::Interruption* interruption);
+  // Waits for an answer of each other shard that such a refresh would need now. It changes nothing
+  // in the kernel, and fails only with kInterrupted.
+  Task<Status> wait_for_other_shards(KernelNodeId locked_node,
+                                     const client::Interruption& interruption);
   // Counts the calls of refresh_other_files, which omits the files whose open has no handle yet.
   // Such an open must call refresh_file if this has changed since its start.
   [[nodiscard]] uint64_t get_refresh_count() const { return refresh_count_; }
@@ -69,6 +73,7 @@ class OpenFileSynchronizer {
   // Afterwards each current file of the index was so at some time during the call.
   Task<> confirm_current_files();
   Task<> refresh_files(KernelNodeId locked_node, Future<Status> result);
+  Task<> probe_shards(KernelNodeId locked_node, Future<Status> result);
   // Follows a refresh of `node` to the attributes with `change_counter`.
   void mark_current_if_leased(KernelNodeId node, client::Session& session, uint64_t change_counter);
   void mark_changed(KernelNodeId node);

@@ -14,10 +14,8 @@
 namespace reelfs::fuse {
 namespace {
 
-// The first is longer than a failover. It doubles up to the second, so that their sum exceeds the
-// longest outage that a session survives.
-constexpr Duration kMinimumRefreshTimeout = 2s;
-constexpr Duration kMaximumRefreshTimeout = 64s;
+// The second attempt follows a long outage that has begun during the first.
+constexpr int kGrantAttemptCount = 2;
 constexpr Duration kDescriptorInspectionTimeout = 2s;
 
 // Passes the kernel's INTERRUPT for `request` on to a lock wait, while this object exists.
@@ -50,8 +48,8 @@ Task<Status> serve_test_lock(Request& request, HandleId id, FileLock lock) {
 
 // The new holder must read up to the end that the previous one left, and append there.
 Task<Status> refresh_files_for_lock(MountState& state, KernelNodeId id, const SessionFile& open,
-                                    Duration timeout) {
-  CO_RETURN_IF_ERROR(co_await state.file_synchronizer.refresh_other_files(id, timeout));
+                                    const client::Interruption* interruption) {
+  CO_RETURN_IF_ERROR(co_await state.file_synchronizer.refresh_other_files(id, interruption));
   CO_RETURN_IF_ERROR(co_await open.session->get_attributes(open.file->get_inode()));
   co_return co_await state.file_synchronizer.refresh_size(id, *open.file);
 }
@@ -84,40 +82,42 @@ struct LockCall {
 
 // Returns an error if the grant must be undone.
 Task<Status> complete_grant(Request& request, const LockCall& call, const SessionFile& open,
-                            Duration refresh_timeout) {
+                            const client::Interruption* interruption) {
   MountState& state = request.get_state();
   const FileHandle& handle = state.files.get_handle(call.handle);
-  CO_RETURN_IF_ERROR(co_await refresh_files_for_lock(state, handle.node, open, refresh_timeout));
+  CO_RETURN_IF_ERROR(co_await refresh_files_for_lock(state, handle.node, open, interruption));
   if (handle.close_count == call.close_count) co_return Status();
   co_return co_await check_caller_descriptor(request, open.file->get_inode());
 }
 
-// Undoes the grant and returns kTimeout if the other files take longer than `refresh_timeout`.
-Task<Status> try_change_lock(Request& request, const LockCall& call, const SessionFile& open,
-                             client::Interruption& interruption, Duration refresh_timeout) {
-  const auto on_grant = [&] { return complete_grant(request, call, open, refresh_timeout); };
+// Undoes the grant and returns kTimeout if the refresh of the other open files does not end.
+Task<Status> try_change_lock(Request& request, KernelNodeId node, const SessionFile& open,
+                             const LockCall& call, client::Interruption& interruption) {
+  // Other mounts can use the lock during this wait. After a grant the call must keep it, because a
+  // repetition could fail, and their calls would have conflicted with a lock that nobody has had.
+  if (call.lock.type != LockType::kUnlock) {
+    CO_RETURN_IF_ERROR(
+        co_await request.get_state().file_synchronizer.wait_for_other_shards(node, interruption));
+  }
+  // Another owner can prevent the undoing of a downgrade.
+  const bool may_downgrade =
+      call.lock.type == LockType::kShared && !open.file->list_lock_boundaries().empty();
+  const auto on_grant = [&] {
+    return complete_grant(request, call, open, may_downgrade ? nullptr : &interruption);
+  };
   if (call.waits) co_return co_await open.file->wait_for_lock(call.lock, &interruption, on_grant);
   CO_ASSIGN_OR_RETURN(const auto conflict, co_await open.file->set_lock(call.lock, on_grant));
   co_return conflict ? make_error(ErrorCode::kLockConflict) : Status();
 }
 
-// While another open file is unavailable, this waits without the lock, which other mounts can use.
 Task<Status> change_lock(Request& request, KernelNodeId node, const SessionFile& open,
                          const LockCall& call) {
-  MountState& state = request.get_state();
   InterruptListener listener(request);
   client::Interruption& interruption = listener.get_interruption();
   std::optional<RequestGate::LockWait> wait;
-  if (call.waits) wait.emplace(state.request_gate, interruption);
-  // Another owner can prevent the undoing of a downgrade.
-  const bool may_downgrade =
-      call.lock.type == LockType::kShared && !open.file->list_lock_boundaries().empty();
-  Duration timeout = may_downgrade ? kMaximumRefreshTimeout : kMinimumRefreshTimeout;
-  for (bool is_first = true; timeout <= kMaximumRefreshTimeout; timeout *= 2, is_first = false) {
-    Status status;
-    if (!is_first)
-      status = co_await state.file_synchronizer.refresh_other_files(node, timeout, &interruption);
-    if (status) status = co_await try_change_lock(request, call, open, interruption, timeout);
+  if (call.waits) wait.emplace(request.get_state().request_gate, interruption);
+  for (int attempt = 0; attempt < kGrantAttemptCount; ++attempt) {
+    const Status status = co_await try_change_lock(request, node, open, call, interruption);
     if (!has_error(status, ErrorCode::kTimeout)) co_return status;
   }
   spdlog::error("a lock request on inode {} has failed, because another open file is unavailable",

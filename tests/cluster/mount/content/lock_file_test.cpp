@@ -337,6 +337,41 @@ TEST_F(MountDelayedLockFileTest, HolderHasTheSizeOfAFileWhoseTruncatingOpenOverl
   EXPECT_EQ(read_descriptor_size(file, AT_STATX_DONT_SYNC), 3);
 }
 
+// If the mount released the lock meanwhile, the first refusal would have had no holder.
+TEST_F(MountDelayedLockFileTest, GrantKeepsItsLockDuringASlowRefresh) {
+  const FileDescriptor file = open_file("a/data", O_RDONLY);
+  const FileDescriptor lock_file = open_file("a/lock");
+  ASSERT_EQ(read_file_text(file), "old");
+  ASSERT_TRUE(run_script("printf new 1<>b/data"));
+  delay_next_reply(sizeof(fuse_notify_inval_inode_out));
+  std::jthread locker([&] { EXPECT_EQ(change_flock(lock_file, LOCK_EX | LOCK_NB), 0); });
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("delayed")); }));
+  EXPECT_TRUE(
+      expect_failure("while flock -n b/lock true; do :; done; flock -w 3 b/lock true", 1, ""));
+  std::filesystem::remove(get_path("delayed"));
+  locker.join();
+  EXPECT_EQ(read_file_text(file), "new");
+}
+
+TEST_F(MountDelayedLockFileTest, KillDuringASlowRefreshUndoesTheGrant) {
+  const FileDescriptor file = open_file("a/data", O_RDONLY);
+  ASSERT_EQ(read_file_text(file), "old");
+  ASSERT_TRUE(run_script("touch a/lock; printf new 1<>b/data"));
+  EXPECT_TRUE(run_script(
+      fmt::format("delay=delay-{}", sizeof(fuse_out_header) + sizeof(fuse_notify_inval_inode_out)) +
+      R"sh(
+    exec 3<a/lock
+    touch $delay
+    flock 3 &
+    until [[ -e delayed ]]; do sleep 0.01; done
+    while flock -n b/lock true; do :; done
+    kill -KILL $!
+    flock -w 60 b/lock true
+    wait
+  )sh"));
+  std::filesystem::remove(get_path("delayed"));
+}
+
 // The kernel sets its size to 0 when the caller of the open next runs.
 TEST_F(MountDelayedLockFileTest, HolderHasTheSizeOfAWriteThatOverlappedATruncatingOpen) {
   const FileDescriptor file = open_file("a/data");
@@ -422,6 +457,41 @@ assert all(call.result() == (b"er" * 40, {b"new"}) for call in calls)
   ASSERT_TRUE(mount_through_node(0, "b"));
   ASSERT_TRUE(run_script(
       "for path in b/{0..39}; do mkdir $path; touch $path/lock; printf old >$path/data; done"));
+  EXPECT_TRUE(run_script(fmt::format("python3 holder.py {}", get_node(1).pid)));
+}
+
+TEST_F(MountUnavailableShardTest, LockCallWaitsForAnUnavailableFileWithoutTheLock) {
+  std::ofstream(get_path("holder.py")) << R"py(
+import concurrent.futures, fcntl, json, os, signal, struct, subprocess, sys, time
+INODE_SHARD_SHIFT, WHOLE_FILE_LOCK = 44, struct.pack("hhqqi", fcntl.F_WRLCK, 0, 0, 0, 0)
+status = json.loads(subprocess.check_output("reelfs status --config cluster/client.toml --json", shell=True))
+nodes = {shard["id"]: shard["voters"][0] for shard in status["shards"]}
+names = {nodes[os.stat(f"b/{index}/file").st_ino >> INODE_SHARD_SHIFT]: f"{index}/file" for index in range(40)}
+lock, data, probe = (os.open(path, os.O_RDWR) for path in (f"a/{names[0]}", f"a/{names[1]}", f"b/{names[0]}"))
+with open(f"b/{names[1]}", "w") as file:
+    file.write("new")
+def is_unlocked():
+    time.sleep(0.5)
+    return struct.unpack("hhqqi", fcntl.fcntl(probe, fcntl.F_GETLK, WHOLE_FILE_LOCK))[0] == fcntl.F_UNLCK
+with concurrent.futures.ThreadPoolExecutor(2) as executor:
+    os.kill(int(sys.argv[1]), signal.SIGSTOP)
+    try:
+        os.system(f"while grep -L 'State:.T' /proc/{sys.argv[1]}/task/*/status | grep -q .; do :; done")
+        call = executor.submit(fcntl.lockf, lock, fcntl.LOCK_EX)
+        assert executor.submit(is_unlocked).result(timeout=60)
+        assert not call.done()
+    finally:
+        os.kill(int(sys.argv[1]), signal.SIGCONT)
+call.result()
+assert not is_unlocked()
+)py";
+  ASSERT_TRUE(run_script(R"sh(
+    reelfs cluster start --directory cluster --nodes 2 --replicas 1
+    sed -i '1i metadata_cache_mib = 0' cluster/client.toml
+  )sh"));
+  ASSERT_TRUE(mount_through_node(0, "a"));
+  ASSERT_TRUE(mount_through_node(0, "b"));
+  ASSERT_TRUE(run_script("for path in b/{0..39}; do mkdir $path; touch $path/file; done"));
   EXPECT_TRUE(run_script(fmt::format("python3 holder.py {}", get_node(1).pid)));
 }
 
