@@ -10,6 +10,11 @@ namespace {
 
 constexpr Duration kCallbackTimeout = 2s;
 constexpr int kMaximumCallbackAttemptCount = 3;
+// Linux answers NFS4ERR_DELAY while it recovers an open, as for a home::SizeRefresh. After the
+// timeout, its waiter asks again by itself.
+constexpr Duration kInitialCallbackRetryDelay = 5ms;
+constexpr Duration kMaximumCallbackRetryDelay = 500ms;
+constexpr Duration kDelayedCallbackTimeout = 30s;
 
 std::string encode_callback(uint32_t transaction_id, const NfsSessionId& session,
                             const home::CallbackState& state, std::string_view operation) {
@@ -97,10 +102,12 @@ void BackChannels::start_callback(ConnectionId connection, std::string operation
 // It then takes the callback for a resend, and the next attempt has the right sequence.
 Task<Status> BackChannels::run_callback(ConnectionId connection, Channel& channel,
                                         std::string operation) {
+  const TimePoint deadline = get_loop().get_time() + kDelayedCallbackTimeout;
+  Duration retry_delay = kInitialCallbackRetryDelay;
   const Semaphore::Permit permit = co_await channel.slot.acquire();
   const ShardId shard = get_home_shard(channel.session.client);
   home::UpdateCallbackStateRequest update{channel.session};
-  for (int attempt_count = 0; attempt_count < kMaximumCallbackAttemptCount; ++attempt_count) {
+  for (int attempt_count = 0; attempt_count < kMaximumCallbackAttemptCount;) {
     CO_ASSIGN_OR_RETURN(const home::CallbackState state,
                         co_await call_shard(router_, shard, update));
     channel.reply = {};
@@ -108,6 +115,12 @@ Task<Status> BackChannels::run_callback(ConnectionId connection, Channel& channe
                  encode_callback(++channel.transaction_id, channel.session, state, operation));
     if (!co_await channel.reply.wait_for(kCallbackTimeout)) break;
     const NfsStatus status = co_await channel.reply.get_value();
+    if (status == NfsStatus::kDelay && get_loop().get_time() < deadline) {
+      co_await sleep_for(retry_delay);
+      retry_delay = std::min(2 * retry_delay, kMaximumCallbackRetryDelay);
+      continue;
+    }
+    ++attempt_count;
     if (status == NfsStatus::kOk || status == NfsStatus::kUncachedReply ||
         status == NfsStatus::kFalseRetry) {
       update.used_sequence = state.used_sequence + 1;

@@ -79,3 +79,4 @@
 - [One share reservation made every open read the opens of all clients](share-check-reads-every-open.md)
 - [The trash had a replaced frame only as `.nfsXXXX`](trash-has-temporary-name.md)
 - [A granted NFS lock was answered with `NFS4ERR_DELAY`](nfs-postponed-lock-is-granted.md)
+- [A size refresh made an NFS lock waiter sleep for 30 s](nfs-refresh-loses-notification.md)

@@ -12,4 +12,5 @@ The script passes: 179 turns against 202 and 201, with waits of at most 0.4 s.
 
 **Cost.** A killed NFS waiter delays a native request, also a nonblocking one, by up to 100 ms.
 
-**Remains.** A waiter loses its position after each poll of 1 s, and its turn if it needs more than 100 ms.
+**Remains.** A waiter loses its position after each poll of 1 s, and its turn if it needs more than 100 ms (`KnownIssueDistantWaiterGetsTheLock`).
+A longer reservation would delay native requests for each killed waiter, and would not help against NFS requests, which no reservation delays. It was not tried.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "nfs/back_channels.h"
 #include "nfs/wire/callback_operations.h"
 #include "unit/nfs/nfs_test.h"
@@ -76,6 +78,18 @@ TEST_F(NfsCallback, AnotherNodeAsksForAChannelAndFindsTheUnloggedSequence) {
   EXPECT_EQ(receive_notification(NfsStatus::kOk), 2);
 }
 
+// Linux refuses callbacks while it recovers an open, as for each size refresh.
+TEST_F(NfsCallback, NotificationIsRepeatedWhileTheClientDelaysIt) {
+  wait_behind_native_lock();
+  set_native_lock(LockType::kUnlock);
+  const Duration start_time = simulator_.get_time();
+  int attempt_count = 0;
+  for (; simulator_.get_time() - start_time < 5s; ++attempt_count)
+    ASSERT_EQ(receive_notification(NfsStatus::kDelay), 1);
+  EXPECT_LT(attempt_count, 50);
+  EXPECT_EQ(receive_notification(NfsStatus::kOk), 1);
+}
+
 // Linux undoes a late grant to a killed waiter with a LOCKU, which can release a later lock.
 TEST_F(NfsCallback, BlockingLockIsDeniedWithoutAWait) {
   const Duration start_time = simulator_.get_time();
@@ -108,6 +122,25 @@ TEST_F(NfsLockReservation, KilledWaiterCausesNoConflict) {
   EXPECT_FALSE(find_lock_natively(file_));
   set_native_lock(LockType::kExclusive);
   EXPECT_LT(simulator_.get_time() - start_time, 200ms);
+}
+
+// The check is expected to fail, because a reservation ends after 100 ms.
+TEST_F(NfsLockReservation, KnownIssueDistantWaiterGetsTheLock) {
+  constexpr Duration kRoundTripTime = 150ms;
+  LockOperation lock = NfsClient::make_first_lock(file_, 0, 1);
+  lock.type = RangeLockType::kBlockingWrite;
+  bool is_granted = false;
+  for (int round = 0; round < 10; ++round) {
+    const Duration arrival_time = simulator_.get_time() + kRoundTripTime;
+    static_cast<void>(native_.run_task(holder_->set_lock({.type = LockType::kExclusive})));
+    simulator_.run_for(std::max(Duration(), arrival_time - simulator_.get_time()));
+    is_granted = nfs_.run_compound(PutHandleOperation{file_.handle}, lock).status == NfsStatus::kOk;
+    if (is_granted) break;
+    simulator_.run_for(100ms);
+    set_native_lock(LockType::kUnlock);
+    receive_notification(NfsStatus::kOk);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_granted), "is_granted");
 }
 
 TEST_F(NfsCallback, WaitForAnotherRangeKeepsTheFirstNotification) {
