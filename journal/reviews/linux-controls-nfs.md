@@ -14,7 +14,10 @@ mounted with `vers=4.2,lookupcache=none,noac`. `SERVER` selects reelfs, NFS-Gane
 | [Reopening a remotely replaced file](../bugs/nfs/131-nfs-reopen-of-removed-file.md) through `/proc` | `ESTALE` | Works | Works | The client sends one request for this row and the next |
 | A write to its name, on a mount that caches names | Stored | Lost | Lost | |
 | [`ESTALE` among opens of a name that is replaced 70 to 175 times per second](../bugs/nfs/nfs-open-of-republished-name.md), three runs of 30 s | 5 of 34,643 | 108 of 52,370 | 0 of 47,758 | The same choice; a known issue of reelfs |
-| [Zeros that the holder of a range reads](../bugs/nfs/nfs-lock-holder-zeroes-page.md) in place of appended bytes | 4,091 | 4,091 | 4,091 | Client |
+| [Zeros that the holder of a range reads](../bugs/nfs/nfs-lock-holder-zeroes-page.md) in place of appended bytes in that range | 0 since the fix | 4,091 | 4,091 | Client |
+| The same beyond that range | 4,091 | 4,091 | 4,091 | Client |
+| `access` with `X_OK` of a FIFO with mode 0750 | Refused | Refused | Refused | Client |
+| Reopening a file that this machine has read and removed, through an `O_PATH` descriptor | `ESTALE` | Works | Works | reelfs: it [preserves removed files](../bugs/nfs/nfs-fstat-of-removed-file.md), so Linux no longer renames them |
 | inotify reports a file that this machine, or another one, creates | Only the first | Only the first | Only the first | Client |
 | A user with `CAP_DAC_OVERRIDE` reads a file of mode 0600, which tmpfs allows | `EACCES` | `EACCES` | `EACCES` | Protocol |
 | Inserts that succeed of 20, if two machines share a database of SQLite in WAL mode | 11, and one machine finds it malformed | The same | The same | Client and SQLite |

@@ -59,7 +59,7 @@ struct SetLockRequest {
   InodeId inode;
   FileLock lock;
   RequestCapabilities capabilities;
-  // For an exclusive lock on the whole file. If the size has changed since, the request fails with
+  // For an exclusive lock. If the size has changed since within its range, the request fails with
   // NFS4ERR_NOT_SAME; see LockReservations::claim_lock. From feature version 5.
   std::optional<CachedSize> cached_size;
   // That failure is NFS4ERR_DELAY instead, without a claim. From feature version 5.

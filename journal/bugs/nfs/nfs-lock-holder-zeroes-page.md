@@ -81,4 +81,41 @@ The exception is deleted, and such an `open` records the counter of its own trun
 The first script's lock now takes 21 s, against 2.6 s without any refresh, and in the second another process's `stat` takes 0.4 s instead of 40.
 Those two tests were not run without their fixes; the tester's scripts were. The lock's caller still waits for the outage, and a request that is younger or at another node still stops the machine.
 
-**Remains.** The holder of a range still reads the zeros (`zeroed_range`), and stores them only if it writes them itself or writes after its unlock. A size that a writer without a lock sets while the machine holds the lock counts as known.
+## Ranges
+
+The holder of a range still read the zeros, as with knfsd and NFS-Ganesha: 4,091 bytes with all three. A program that changes and rewrites a record then stores them.
+The objection above was the cost for SQLite. But an old size affects only the bytes between it and the present one, and SQLite locks bytes at 1 GiB.
+
+**Fix.** An exclusive lock of a range needs a refresh if it has a byte between the two sizes, or any byte below the larger one if the file has shrunk meanwhile. A claim covers only its range.
+An unlock of a range records no size, so a machine's own appends count as changes.
+
+**Measured** with two Linux 6.1 guests and development builds, on a machine with a load of 80. The first two rows alternated.
+
+| Workload | Before | After |
+|---|---|---|
+| Four writers that lock and write interleaved pages, 5 s | 1,708; 1,759; 1,217 | 1,583; 1,341; 1,170 |
+| One writer that appends a record, and then locks and rewrites it, 5 s | 734; 447; 518 | 499; 514; 245 |
+| Six writers that append and then lock their record and the next, each while it holds another lock, 20 s | 1,486 | 1,073 |
+| Inserts of SQLite in 8 s: a journal on two machines; WAL with one process; with three | 115; 190; 255 | 135; 215; 260 |
+
+The third workload also ran through 21 node kills, without an error, a lost record or a remaining lock. Connectathon passes.
+
+**Tests.** `NfsSizeRefresh.OnlyARangeWithAppendedBytesFollowsANewOpen`, `RangeWithTruncatedBytesFollowsANewOpen` and `ClaimOfARangeNeitherDeniesNorAdmitsAnother` are new.
+`zeroed_range` and the range's truncation in `KnownIssuesOfTheLinuxClient` were expected failures. The case `whole_file` of `nfs_lock_holder_uses_old_size.py` now has a range too, and fails without the fix.
+The expected failure of that script locks only the old bytes, and its other machine appends instead of rewriting the file.
+
+## A second review
+
+A review (by a model) found that [a granted lock could be postponed](nfs-postponed-lock-is-granted.md), and that [notifications were lost](nfs-refresh-loses-notification.md).
+Descriptors of all three modes survived a refresh after each of these: an export that became read-only or squashing, a new inner export, a move out of the export or into another, a removal by either machine, and a `chown`.
+
+The User-Mode Linux 6.1.176 of the tests does not wait for an outstanding request before it recovers an open, while 6.1.197 in QEMU does. The cause was not found. Only the second shows the waits, so the scripts were run on both.
+
+| Answer to a non-blocking lock while a refresh is postponed | Why not |
+|---|---|
+| Grant it | The holder would store the zeros. |
+| Deny it | Nobody holds the lock, so a program would skip its work. |
+
+Such a lock therefore still waits (`KnownIssueNonBlockingLockDoesNotWaitForAnotherRequest`).
+
+**Remains.** A holder still reads the zeros outside its range (`zeros_beyond_range`), and stores them if it writes there or writes after its unlock. To prevent that, every lock on a growing file would need a refresh. A size that a writer without a lock sets while the machine holds the lock counts as known.

@@ -23,11 +23,19 @@ Status check_lock(const FileLock& lock) {
 }
 
 // Only writers without a lock can have changed the size during the owner's `claim`, if it has one.
-bool is_size_current(const CachedSize& cached, const InodeRow& row,
+bool is_size_current(const CachedSize& cached, const FileLock& lock, const InodeRow& row,
                      const LockReservations::Claim* claim) {
-  if (claim != nullptr && cached.change_counter >= claim->change_counter) return true;
+  if (claim != nullptr && claim->reservation.lock == lock &&
+      cached.change_counter >= claim->change_counter) {
+    return true;
+  }
   // The client may have learned another size in between.
-  return cached.size == row.size && cached.change_counter >= row.shrunk_change_counter;
+  const bool has_shrunk = cached.change_counter < row.shrunk_change_counter;
+  if (cached.size == row.size && !has_shrunk) return true;
+  if (lock.covers_whole_file()) return false;
+  // An old size does not affect the bytes that have existed all along, or that never have.
+  return (!has_shrunk && lock.last_byte < cached.size) ||
+         lock.first_byte >= std::max(cached.size, row.size);
 }
 
 // Sets released.type to LockStore::Change::released_type.
@@ -42,7 +50,7 @@ LockReply change_lock(storage::View& view, LeaderState& files, const SetLockRequ
       const LockStore::Change change,
       files.get_lock_store().change_lock(view, request.inode, request.lock, row.was_ever_locked));
   if (change.conflict) return change.conflict;
-  if (request.cached_size && !is_size_current(*request.cached_size, row, claim)) {
+  if (request.cached_size && !is_size_current(*request.cached_size, request.lock, row, claim)) {
     if (request.postpones_size_refresh) return make_error(NfsStatus::kDelay);
     reservations.claim_lock(request.inode, request.lock, row.change_counter);
     return make_error(NfsStatus::kNotSame);

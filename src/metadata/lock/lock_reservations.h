@@ -30,8 +30,9 @@ class LockReservations {
   // Delays a native request for `lock` by at most one timeout while it conflicts with the
   // reservation of an NFS waiter, which needs two more round trips than a native one.
   Task<> wait_for_nfs_reservations(InodeId inode, FileLock lock);
-  // Reserves an exclusive `lock` on the whole file while its NFS client reads the size again. Other
-  // owners are denied meanwhile, because each of their appends would make the client start anew.
+  // Reserves an exclusive `lock` while its NFS client reads the size again, unless `inode` has a
+  // claim. Conflicting locks are denied meanwhile, because each append of their owners would make
+  // the client start anew.
   void claim_lock(InodeId inode, const FileLock& lock, uint64_t change_counter);
   // Returns nullptr if `inode` has none.
   [[nodiscard]] const Claim* find_claim(InodeId inode) const;

@@ -34,10 +34,10 @@ struct LockState {
   }
 };
 
-// Linux pads a written page with zeros from its cached size, and under an exclusive lock of the
-// whole file it sends the padding. LOCK returns no attributes, so if that size is old, the server
-// refuses the LOCK, and then calls the open invalid in TEST_STATEID. Linux repeats the OPEN for
-// each access mode that it uses, learns the size, and repeats the LOCK.
+// Linux pads a written page with zeros from its cached size. A lock holder reads the padding, and
+// sends it if it has locked the whole file. LOCK returns no attributes, so if that size is old, the
+// server refuses an exclusive LOCK, and then calls the open invalid in TEST_STATEID. Linux repeats
+// the OPEN for each access mode that it uses, learns the size, and repeats the LOCK.
 struct SizeRefresh {
   enum class Phase : uint8_t { kIdle, kLockRefused, kTested, kReopened };
 

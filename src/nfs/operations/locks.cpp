@@ -139,9 +139,9 @@ Task<Status> undo_lock(Compound& compound, home::UndoLockRequest request) {
 // is read first, so that a resend cannot record a size that the next holder has set.
 Task<Status> prepare_size_check(Compound& compound, const FileLock& lock,
                                 home::PrepareLockRequest& preparation) {
-  if (!compound.refreshes_sizes() || !lock.covers_whole_file()) co_return Status();
+  if (!compound.refreshes_sizes()) co_return Status();
   preparation.checks_size = lock.type == LockType::kExclusive;
-  if (lock.type != LockType::kUnlock) co_return Status();
+  if (lock.type != LockType::kUnlock || !lock.covers_whole_file()) co_return Status();
   const Result<Attributes> attributes = co_await compound.read_current_attributes();
   if (metadata::has_transient_error(attributes)) co_return make_error(attributes.error());
   if (attributes) preparation.unlocked_size = {attributes->size, attributes->change_counter};

@@ -263,10 +263,12 @@ open_cached_file("counter")
 pathlib.Path("/media/counter").write_bytes(b"n" * 20000)
 record_result("open-sees-closed-write", pathlib.Path("/mnt/counter").read_bytes()[:1] == b"n")
 
-for holder, locked_length in (("lock-holder", 0), ("range-holder", 20000)):
+for holder, lock_type, locked_length in (("lock-holder", fcntl.LOCK_EX, 0),
+                                         ("range-holder", fcntl.LOCK_EX, 20000),
+                                         ("shared-holder", fcntl.LOCK_SH, 0)):
     descriptor = open_cached_file(holder)
     os.truncate(f"/media/{holder}", 10000)
-    fcntl.lockf(descriptor, fcntl.LOCK_EX, locked_length)
+    fcntl.lockf(descriptor, lock_type, locked_length)
     os.pwrite(descriptor, b"h" * 4096, 0)
     record_result(f"{holder}-sees-truncation", os.lseek(descriptor, 0, os.SEEK_END) == 10000)
 
@@ -291,8 +293,9 @@ PYTHON
 umount /media
   )sh"));
   EXPECT_TRUE(run_script("grep True lock-holder-sees-truncation"));
+  EXPECT_TRUE(run_script("grep True range-holder-sees-truncation"));
   for (const std::string name :
-       {"open-sees-closed-write", "range-holder-sees-truncation", "removed-file-reopens",
+       {"open-sees-closed-write", "shared-holder-sees-truncation", "removed-file-reopens",
         "failed-rename-keeps-destination", "moved-shot-has-one-path"}) {
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_script("grep True " + name)) << name, name);
   }

@@ -176,20 +176,24 @@ def check_zeroed_page(guest, other, proxy):
     return zero_count > 0, f"{zero_count} appended bytes became zeros"
 
 
-def read_after_header_update(descriptor):
-    fcntl.lockf(descriptor, fcntl.LOCK_EX, 4096)
+def read_after_header_update(descriptor, locked_length):
+    fcntl.lockf(descriptor, fcntl.LOCK_EX, locked_length)
     os.pwrite(descriptor, b"dirty", 0)
     os.fsync(descriptor)
     return os.pread(descriptor, 4096, 0)
 
 
-def check_zeroed_range(guest, other, proxy):
+def check_zeroed_range(guest, other, proxy, locked_length=4096):
     other.call_function(write_durably, "/mnt/records", b"clean")
     holder = guest.start_process()
     descriptor = holder.call_function(os.open, "/mnt/records", os.O_RDWR)
     other.call_function(append_under_lock, "/mnt/records", b"R" * 6000)
-    zero_count = holder.call_function(read_after_header_update, descriptor).count(0)
-    return zero_count > 0, f"{zero_count} appended bytes in the locked range read as zeros"
+    zero_count = holder.call_function(read_after_header_update, descriptor, locked_length).count(0)
+    return zero_count > 0, f"{zero_count} appended bytes read as zeros with locked_length={locked_length}"
+
+
+def check_zeros_beyond_range(guest, other, proxy):
+    return check_zeroed_range(guest, other, proxy, locked_length=len(b"clean"))
 
 
 def watch_directory(path):
@@ -237,12 +241,30 @@ def check_write_ahead_log(guest, other, proxy):
     return counts != [[(20,)]] * 2, f"{results.count([])} of 20 inserts succeeded, and the machines count {counts}"
 
 
+def check_path_descriptor(guest, other, proxy):
+    """Linux renames the file instead of removing it, unless an OPEN has returned OPEN4_RESULT_PRESERVE_UNLINKED."""
+    other.call_function(write_durably, "/mnt/pinned", b"content")
+    holder = guest.start_process()
+    descriptor = holder.call_function(os.open, "/mnt/pinned", os.O_PATH)
+    holder.call_function(read_file, "/mnt/pinned")
+    holder.call_function(os.unlink, "/mnt/pinned")
+    content = capture_errno(holder.call_function, read_file, f"/proc/self/fd/{descriptor}")
+    return content != b"content", f"content of the removed file: {content}"
+
+
+def check_executable_fifo(guest, other, proxy):
+    other.run_shell("mkfifo -m 750 /mnt/fifo")
+    is_executable = guest.call_function(os.access, "/mnt/fifo", os.X_OK)
+    return not is_executable, f"is_executable={is_executable}"
+
+
 SERVERS = {"reelfs": lambda cluster: cluster.addresses[0], "ganesha": start_ganesha,
            "knfsd": lambda cluster: start_knfsd(cluster).address}
 CHECKS = {"setuid": check_setuid, "parent": check_parent, "reopening": check_reopening, "appends": check_appends,
           "killed_lock": check_killed_lock, "republished_name": check_republished_name, "zeroed_page": check_zeroed_page,
           "zeroed_range": check_zeroed_range, "inotify": check_inotify, "capability": check_capability,
-          "write_ahead_log": check_write_ahead_log}
+          "write_ahead_log": check_write_ahead_log, "zeros_beyond_range": check_zeros_beyond_range,
+          "path_descriptor": check_path_descriptor, "executable_fifo": check_executable_fifo}
 
 
 def check_limits(binary, work_directory, is_control):

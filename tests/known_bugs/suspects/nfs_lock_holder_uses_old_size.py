@@ -2,8 +2,8 @@
 """An NFS lock holder gets an old file size if the reply to another process's earlier stat arrives after the lock.
 
 A proxy delays that reply, as a second connection can. --control delivers it before the lock.
-By default it locks a range, and with CASE=whole_file all bytes. CASE=printed_options tries both, and mounts as
-`reelfs export add` says.
+By default it locks only the old bytes. CASE=whole_file locks all bytes, and then a range that has the new ones.
+CASE=printed_options tries all three, and mounts as `reelfs export add` says.
 Usage: LINUX_GUEST_TOOL=... nfs_lock_holder_uses_old_size.py REELFS_BINARY EMPTY_WORK_DIRECTORY [--control]
 """
 import fcntl
@@ -13,9 +13,10 @@ import time
 from delaying_proxy import DelayingProxy
 from harness import BRIDGE_ADDRESS, BackgroundCall, Cluster, run_scenario, write_durably
 
-WHOLE_FILE_DELAY_SECONDS = 2
+REFRESH_DELAY_SECONDS = 2
+OLD_SIZE = 4
 # A length of 0 locks the whole file.
-LOCKED_LENGTHS_BY_CASE = {"range": [4096], "whole_file": [0], "printed_options": [4096, 0]}
+LOCKED_LENGTHS_BY_CASE = {"range": [OLD_SIZE], "whole_file": [0, 4096], "printed_options": [OLD_SIZE, 0, 4096]}
 
 
 def read_size_under_lock(guest, proxy, directory, locked_length, is_control):
@@ -24,15 +25,17 @@ def read_size_under_lock(guest, proxy, directory, locked_length, is_control):
     holder = guest.start_process()
     descriptor = holder.call_function(os.open, f"/mnt/{name}", os.O_RDWR)
     finish_stat = proxy.start_delayed_call(name.encode(), guest, os.stat, f"/mnt/{name}")
-    write_durably(f"{directory}/{name}", b"AAAABBBB")
+    with open(f"{directory}/{name}", "ab", buffering=0) as file:  # A truncation would affect the old bytes too.
+        file.write(b"BBBB")
+        os.fsync(file.fileno())
     if is_control:
         finish_stat()
     lock = BackgroundCall(holder.call_function, fcntl.lockf, descriptor, fcntl.LOCK_EX, locked_length)
     if not is_control:
-        if locked_length:
+        if locked_length == OLD_SIZE:
             lock.get_result()
         else:  # Linux awaits the delayed reply if the server makes it read the size first.
-            time.sleep(WHOLE_FILE_DELAY_SECONDS)
+            time.sleep(REFRESH_DELAY_SECONDS)
         finish_stat()
     lock.get_result()
     return holder.call_function(os.lseek, descriptor, 0, os.SEEK_END)

@@ -1,4 +1,6 @@
-// A Linux client learns the present size of a file before it gets an exclusive lock on all of it.
+// A Linux client learns the present size of a file before it gets an exclusive lock that needs it.
+#include <gtest/gtest-spi.h>
+
 #include "unit/nfs/nfs_test.h"
 
 namespace reelfs::nfs {
@@ -29,6 +31,9 @@ class NfsSizeRefresh : public NfsTest {
   }
   auto lock_file() {
     return nfs_.run_compound(handle_, NfsClient::make_first_lock(file_, 0, kUnlimitedLockLength));
+  }
+  NfsStatus lock_range(uint64_t offset, uint64_t length) {
+    return nfs_.run_compound(handle_, NfsClient::make_first_lock(file_, offset, length)).status;
   }
   NfsStatus test_open() {
     return nfs_.run_compound(TestStateIdsOperation{{file_.state}}).get_result().at(0);
@@ -77,6 +82,34 @@ TEST_F(NfsSizeRefresh, LockOfAnExtendedFileFollowsANewOpen) {
   EXPECT_EQ(test_open(), NfsStatus::kOk);
   EXPECT_EQ(lock_file().status, NfsStatus::kOk);
   EXPECT_TRUE(find_lock_natively(file_));
+}
+
+TEST_F(NfsSizeRefresh, OnlyARangeWithAppendedBytesFollowsANewOpen) {
+  change_natively({.size = 6000});
+  EXPECT_EQ(lock_range(0, 6), NfsStatus::kOk);
+  EXPECT_EQ(lock_range(6000, kUnlimitedLockLength), NfsStatus::kOk);
+  EXPECT_EQ(lock_range(5999, 1), NfsStatus::kBadStateId);
+  EXPECT_EQ(lock_range(0, 7), NfsStatus::kBadStateId);
+  ASSERT_EQ(test_open(), NfsStatus::kBadStateId);
+  ASSERT_EQ(reopen_file(), NfsStatus::kOk);
+  EXPECT_EQ(lock_range(5999, 1), NfsStatus::kOk);
+  EXPECT_EQ(lock_range(0, 7), NfsStatus::kOk);
+}
+
+TEST_F(NfsSizeRefresh, RangeWithTruncatedBytesFollowsANewOpen) {
+  change_natively({.size = 2});
+  EXPECT_EQ(lock_range(uint64_t{1} << 30, 1), NfsStatus::kOk);
+  EXPECT_EQ(lock_range(5, 1), NfsStatus::kBadStateId);
+}
+
+TEST_F(NfsSizeRefresh, ClaimOfARangeNeitherDeniesNorAdmitsAnother) {
+  change_natively({.size = 6000});
+  ASSERT_EQ(lock_range(100, 1), NfsStatus::kBadStateId);
+  ASSERT_EQ(test_open(), NfsStatus::kBadStateId);
+  ASSERT_EQ(reopen_file(), NfsStatus::kOk);
+  EXPECT_EQ(lock_from_other_machine(), NfsStatus::kOk);
+  change_natively({.size = 7000});
+  EXPECT_EQ(lock_range(6000, 1), NfsStatus::kBadStateId);
 }
 
 TEST_F(NfsSizeRefresh, SizeThatHasReturnedToItsValueIsRefreshed) {
@@ -166,6 +199,14 @@ TEST_F(NfsSizeRefresh, IsPostponedAfterAnUnansweredRequest) {
   EXPECT_EQ(lock_file().status, NfsStatus::kDelay);
   simulator_.run_for(10s);
   refresh_size();
+}
+
+// The check is expected to fail: a grant would keep the old size, and a denial would be false.
+TEST_F(NfsSizeRefresh, KnownIssueNonBlockingLockDoesNotWaitForAnotherRequest) {
+  change_natively({.size = 6000});
+  stall_client(NodeId(0));
+  const NfsStatus status = lock_file().status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, NfsStatus::kDelay), "status");
 }
 
 // After NFS4ERR_DELAY, an interrupted caller would leave the lock, which CLOSE does not release.
