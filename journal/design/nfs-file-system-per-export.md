@@ -72,3 +72,9 @@ Three real nodes and a Linux 6.1 client, one run each. The five new `NfsExportHa
 
 `nfs_appends_after_export_change.py` now accepts `EBUSY`, and then appends after the first descriptor is closed. It still fails with 0.4.0.
 pynfs cd47018 passes 172 of 184 and 186 of 198, and fails COUR2 and the eleven DELEG tests as before. `scripts/check-render-job 300` read 1,186 frames back after 38 kills and reboots, with a clean `fsck`.
+
+## Mounts from before the upgrade
+
+A mount of 0.4.0 has a handle per export, and a node of an earlier release cannot refuse the second open for writing (`KnownIssueMountOfRelease04HasOneWritableHandleOfAFile`).
+While such a node runs, no other can either: the machine may send the open there. Its handles are cached without a limit, so the server cannot replace them.
+A mount of f4194b65 has one handle per file, which differs from that of a later mount, so the second writer is refused (`KnownIssueNewMountWritesBesideAnOldOne`).

@@ -20,4 +20,4 @@ Refusing every open for writing would be exact, but would break each program tha
 
 **Cost.** A user's first reopening of a removed file for writing takes 250 ms. It gives `ESTALE` if the machine has the file open only for reading, or if a concurrent mount or rename has cost Linux its first attempt.
 
-**Remains.** The stalled thread above. A simultaneous open for reading can still read the removed file, as a mount that caches names may.
+**Remains.** The stalled thread above (`KnownIssueStalledOpenForWritingDoesNotReachARemovedFile`). A simultaneous open for reading can still read the removed file, as a mount that caches names may.

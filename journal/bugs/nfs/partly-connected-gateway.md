@@ -9,4 +9,4 @@
   Releasing the address after failed reads was rejected, because it would release all addresses when three nodes are down.
 - **Cost:** a read that needs a dead node fails one relayed call later. A native client now stays at a partly connected gateway while it only reads, and the relayed data crosses the network twice.
 - **Test:** `PartlyConnectedGatewayTest.ReadsAStripeOfUnreachableHolders` was an expected failure.
-- **Remains:** writes are not relayed.
+- **Remains:** writes are not relayed (`KnownIssueNodeThatReachesOneHolderWritesOrStopsServing`).

@@ -1,4 +1,6 @@
 // When a node sends its NFS clients elsewhere, and how much work it accepts from them.
+#include <gtest/gtest-spi.h>
+
 #include "admin/maintenance.h"
 #include "unit/nfs/nfs_test.h"
 
@@ -18,6 +20,32 @@ TEST_F(NfsAvailability, NodeWithoutReplicasServesOnlyWhileItsOwnCallsSucceed) {
   EXPECT_TRUE(simulator_.run_until([&] { return !cluster_.get_node(node).can_serve_nfs(); }, 5s));
   simulator_.get_network().heal_partitions();
   EXPECT_TRUE(simulator_.run_until([&] { return cluster_.get_node(node).can_serve_nfs(); }, 10s));
+}
+
+// The check is expected to fail, because another node relays only the requests for metadata.
+TEST_F(NfsAvailability, KnownIssueNodeThatReachesOneHolderWritesOrStopsServing) {
+  const NodeId node = cluster_.add_node().value();
+  ASSERT_TRUE(is_ok(simulator_.run_task(
+      admin::set_node_state(cluster_.get_admin_connection(), node, NodeState::kDraining))));
+  simulator_.run_for(1min);
+  simulator_.get_network().partition_hosts(
+      {&cluster_.get_host(node)}, {&cluster_.get_host(NodeId(1)), &cluster_.get_host(NodeId(2))});
+  simulator_.run_for(10s);
+  const OpenedFile file = nfs_.open_file("frame");
+  const std::string data(kMaximumTransferSize, 'p');
+  nfs_.connect_to(node);
+  nfs_.send_record(
+      nfs_.make_call(PutHandleOperation{file.handle}, GetAttributesOperation{{Attribute::kSize}})
+          .record);
+  ASSERT_TRUE(nfs_.receive_record());
+  nfs_.send_record(nfs_.make_call(PutHandleOperation{file.handle},
+                                  WriteOperation{.state = file.state, .data = data})
+                       .record);
+  const bool is_answered = nfs_.receive_record().has_value();
+  simulator_.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered || !cluster_.get_node(node).can_serve_nfs()),
+                          "is_answered");
+  simulator_.get_network().heal_partitions();
 }
 
 TEST_F(NfsAvailability, UnsentRepliesOfAllConnectionsShareOneMemoryLimit) {

@@ -1,4 +1,6 @@
 // The handles of the mounts that began on a node of feature version 4.
+#include <gtest/gtest-spi.h>
+
 #include "metadata/links/messages.h"
 #include "metadata/messages.h"
 #include "metadata/nfs/messages.h"
@@ -84,6 +86,16 @@ TEST_F(NfsHandleVersion, NewMountHasAFileSystemPerExport) {
   EXPECT_EQ(reply.get_result(), look_up_handle("show"));
 }
 
+// The check is expected to fail, because the machine caches each of the two handles separately.
+TEST_F(NfsHandleVersion, KnownIssueNewMountWritesBesideAnOldOne) {
+  open_frame(look_up_handle("show", "final", "shot"));
+  handle_version_ = HandleVersion::kPerExport;
+  const std::string shot = look_up_handle("show", "final", "shot");
+  const NfsStatus status =
+      farm_.run_compound(PutHandleOperation{shot}, NfsClient::make_open("frame")).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, NfsStatus::kOk), "status");
+}
+
 class NfsVersion4UpgradeTest : public NfsUpgradeTest {
  protected:
   NfsVersion4UpgradeTest() : NfsUpgradeTest(kFeatureVersion4) {}
@@ -99,6 +111,35 @@ TEST_F(NfsVersion4UpgradeTest, NewMountHasTheHandlesOfOldNodesUntilTheVersionRis
   EXPECT_EQ(get_root_handle_version(), HandleVersion::kPerInode);
   finish_upgrade();
   EXPECT_EQ(get_root_handle_version(), HandleVersion::kPerExport);
+}
+
+// The check is expected to fail, because old nodes cannot refuse the second open.
+TEST_F(NfsVersion4UpgradeTest, KnownIssueMountOfRelease04HasOneWritableHandleOfAFile) {
+  const HashKey key =
+      server::load_manifest(cluster_.get_host(NodeId(0)).get_data_disk(),
+                            cluster_.get_admin_connection().get_map().cluster_id, NodeId(0))
+          .value()
+          .value()
+          .map.token_key;
+  const auto reply = nfs_.run_compound(PutRootHandleOperation(), GetHandleOperation());
+  FileHandle root = decode_file_handle(key, reply.get_result()).value();
+  root.export_root = root.inode;
+  root.assign_version(HandleVersion::kPerExport);
+  const std::string root_handle = encode_file_handle(key, root);
+  const auto open_frame = [&] {
+    const auto opened = nfs_.run_compound(PutHandleOperation{root_handle}, LookupOperation{"shot"},
+                                          NfsClient::make_open("frame"), GetHandleOperation());
+    return std::string(opened.get_result());
+  };
+  native_.create_directory(kRootInode, "shot");
+  const std::string first = open_frame();
+  ASSERT_FALSE(first.empty());
+  Export inner = make_loopback_export();
+  inner.path = "/shot";
+  ASSERT_TRUE(
+      is_ok(simulator_.run_task(admin::add_export(cluster_.get_admin_connection(), inner))));
+  const std::string second = open_frame();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(second.empty() || second == first), "second");
 }
 
 TEST(NfsHandleFormatTest, OpenOfFeatureVersion4Decodes) {

@@ -1,4 +1,6 @@
 // The results of OPEN on which the Linux client depends.
+#include <gtest/gtest-spi.h>
+
 #include "admin/snapshots.h"
 #include "unit/nfs/nfs_test.h"
 
@@ -175,6 +177,21 @@ TEST_F(NfsOpen, ConcurrentOpensForWritingDoNotReachARemovedFile) {
     EXPECT_EQ(decoder.read_value<NfsStatus>(), NfsStatus::kStale);
   }
   EXPECT_EQ(nfs_.run_compound(PutHandleOperation{written.handle}, open).status, NfsStatus::kOk);
+}
+
+// The check is expected to fail: three threads that have found a cached name send the same requests
+// as one open through /proc, if each arrives after the refusal of the previous one.
+TEST_F(NfsOpen, KnownIssueStalledOpenForWritingDoesNotReachARemovedFile) {
+  const OpenedFile file = nfs_.open_file("file");
+  ASSERT_EQ(nfs_.run_compound(PutRootHandleOperation(), RemoveOperation{"file"}).status,
+            NfsStatus::kOk);
+  const OpenOperation open{.share_access = kNfsShareWrite,
+                           .owner = {.name = "owner of the second mount"},
+                           .claim = OpenOperation::Claim::kHandle};
+  for (int count = 0; count < 2; ++count)
+    ASSERT_EQ(nfs_.run_compound(PutHandleOperation{file.handle}, open).status, NfsStatus::kStale);
+  const NfsStatus status = nfs_.run_compound(PutHandleOperation{file.handle}, open).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, NfsStatus::kStale), "status");
 }
 
 }  // namespace
