@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "metadata/file/messages.h"
+#include "metadata/keys.h"
 #include "runtime/test_hooks.h"
 #include "topology/space_query.h"
 
@@ -23,7 +24,7 @@ constexpr Duration kCreditBurst = 500ms;
 // A request then returns to its sender, so that abandoned ones do not accumulate.
 constexpr Duration kCreditTimeout = 1s;
 // Removals continue, and new data gets its error, even after a step that needs many seconds of the
-// rate, or while the steps that never wait, such as NFS opens, exceed it.
+// rate.
 constexpr Duration kUncreditedRequestInterval = 100ms;
 // A refused request is sent again within this time.
 constexpr Duration kCopyRetryTimeout = 15s;
@@ -38,7 +39,20 @@ tl::unexpected<Error> make_rate_error(const WriteLimit& limit) {
                     limit.shard_bytes_per_second);
 }
 
+bool is_client_state_key(std::string_view key) {
+  const auto table = static_cast<Table>(key.front());
+  return (table >= Table::kLeasedDirectory && table <= Table::kBrokerRegistration) ||
+         (table >= Table::kSessionCounter && table <= Table::kExpiryClock) ||
+         (table >= Table::kNfsClient && table <= Table::kNfsEndedBoot);
+}
+
 }  // namespace
+
+SpaceAdmission::SpaceAdmission(ShardRouter& router, storage::Leadership& leadership,
+                               const snapshot::SnapshotState& snapshot_state)
+    : router_(router), leadership_(leadership), snapshot_state_(snapshot_state) {
+  leadership.set_uncounted_keys(&is_client_state_key);
+}
 
 Status SpaceAdmission::admit_change(SpaceUse use, InodeId inode, uint64_t byte_count) {
   if (use == SpaceUse::kNewData) RETURN_IF_ERROR(check_available_bytes(byte_count));
@@ -51,9 +65,11 @@ Status SpaceAdmission::admit_change(SpaceUse use, InodeId inode, uint64_t byte_c
 
 Task<Status> SpaceAdmission::admit_entry_change(SpaceUse use, InodeId inode) {
   const ShardId shard = get_home_shard(inode);
-  if (router_.get_write_limit().admits_growth() || use >= SpaceUse::kGrowth ||
-      shard == leadership_.get_shard_id() || !may_snapshot_have(inode) ||
-      router_.get_map().feature_version < kFeatureVersion5) {
+  const bool depends_on_copy =
+      !router_.get_write_limit().admits_growth() ||
+      (use == SpaceUse::kRelease && !check_limit(use, may_snapshot_have(inode)));
+  if (!depends_on_copy || use >= SpaceUse::kGrowth || shard == leadership_.get_shard_id() ||
+      !may_snapshot_have(inode) || router_.get_map().feature_version < kFeatureVersion5) {
     co_return admit_change(use, inode);
   }
   CO_ASSIGN_OR_RETURN(const bool may_copy_rows,

@@ -25,13 +25,14 @@ enum class SpaceUse : uint8_t {
   kNewData,
 };
 
-// Decides which changes of a shard the space admits, and how fast. Every step is charged with the
-// size of its log entry, against the rate of the node's WriteLimit.
+// Decides which changes of a shard the space admits, and how fast. A step is charged with the size
+// of its log entry, against the rate of the node's WriteLimit. Steps that change leases,
+// sessions and NFS state never wait, so they are not charged: their debt would have no bound. The
+// space that they use lowers the rate.
 class SpaceAdmission {
  public:
-  SpaceAdmission(ShardRouter& router, const storage::Leadership& leadership,
-                 const snapshot::SnapshotState& snapshot_state)
-      : router_(router), leadership_(leadership), snapshot_state_(snapshot_state) {}
+  SpaceAdmission(ShardRouter& router, storage::Leadership& leadership,
+                 const snapshot::SnapshotState& snapshot_state);
 
   // Decides on a change of `inode`, or of an entry for it. `byte_count` is the size of kNewData,
   // or of the large row that another change replaces.

@@ -124,7 +124,10 @@ Status Leadership::finish_step(bool keeps_writes, StepReceipt* receipt) {
   } else if (keeps_writes && !view_.writes_.empty()) {
     Bytes payload = view_.encode_writes();
     if (payload.size() <= raft::kMaximumPayloadSize) {
-      proposed_bytes_ += payload.size();
+      const auto is_uncounted = [this](const View::StagedWrite& write) {
+        return is_key_uncounted_(write.row->get_key());
+      };
+      if (std::ranges::none_of(view_.writes_, is_uncounted)) proposed_bytes_ += payload.size();
       proposed_index_ = group_->propose_entry(std::move(payload));
       outcome = {proposed_index_, true};
       if (step_observer_ != nullptr) step_observer_->record_proposal(view_);

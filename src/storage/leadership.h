@@ -63,8 +63,12 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   [[nodiscard]] StepWatermark get_step_watermark() const { return {proposed_index_, load_count_}; }
   // True while a commit or a disk read that had started at `watermark` is unfinished.
   [[nodiscard]] bool has_pending_steps(const StepWatermark& watermark) const;
-  // The size of all entries that the steps of this leadership have proposed.
+  // The size of all entries that the steps of this leadership have proposed, except those that
+  // write a key which the predicate of set_uncounted_keys accepts.
   [[nodiscard]] uint64_t get_proposed_bytes() const { return proposed_bytes_; }
+  void set_uncounted_keys(bool (*predicate)(std::string_view key)) {
+    is_key_uncounted_ = predicate;
+  }
   // Requires is_active(), which holds in the body of a step.
   [[nodiscard]] raft::GroupStatus get_group_status() const;
 
@@ -136,6 +140,7 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   LogIndex commit_index_;
   LogIndex proposed_index_;
   uint64_t proposed_bytes_ = 0;
+  bool (*is_key_uncounted_)(std::string_view key) = [](std::string_view) { return false; };
   uint64_t load_count_ = 0;
   // The calls of load_missed_rows that are in progress, oldest first.
   boost::intrusive::list<PendingLoad, boost::intrusive::constant_time_size<false>> pending_loads_;

@@ -57,3 +57,4 @@
 - [A quota refused an overwrite in a file that begins with a hole](quota-refuses-overwrite.md)
 - [Removals under a snapshot starved the reclamation, and then got `ENOSPC`](removals-starve-the-reclamation.md)
 - [With a trash, a full cluster took 5 minutes to report `ENOSPC` (partly fixed)](trash-delays-enospc.md)
+- [Read-only NFS opens stopped the reclamation beside a nearly full disk](nfs-opens-starve-the-reclamation.md)

@@ -79,6 +79,25 @@ TEST_F(MinimumWriteRateTest, LargeCopyForASnapshotLeavesTheMargin) {
   EXPECT_TRUE(has_error(run_client(rewrite_rows(1)), ErrorCode::kNoSpace));
 }
 
+TEST_F(MinimumWriteRateTest, NewDirectoryOfAnotherShardIsRemovedBesideASnapshot) {
+  ASSERT_TRUE(is_ok(
+      simulator_.run_task(admin::create_snapshot(cluster_->get_admin_connection(), "daily"))));
+  inodes_ = {run_client(publish_file("/new", 0)).value()};
+  for (const auto& [name, size] : {std::pair("user.large", 60 << 10), std::pair("user.empty", 0)}) {
+    ASSERT_TRUE(is_ok(run_client(session_->call(SetExtendedAttributeRequest{
+        .inode = inodes_[0], .name = name, .value = std::string(size, 'x')}))));
+  }
+  EntryName entry{kRootInode, "d"};
+  while (get_home_shard(run_client(session_->create_directory({}, entry)).value().inode) ==
+         kRootShard)
+    entry.name += 'd';
+  leave_available_bytes(2 << 20);
+  ASSERT_TRUE(is_ok(run_client(rewrite_rows(1))));
+  const Duration start_time = simulator_.get_time();
+  EXPECT_TRUE(is_ok(run_client(session_->remove_entry({}, entry, RemoveKind::kDirectory))));
+  EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 4000);
+}
+
 TEST_F(MinimumWriteRateTest, NewLeaderAwaitsTheRateBeforeALargeCopy) {
   ASSERT_TRUE(is_ok(
       simulator_.run_task(admin::create_snapshot(cluster_->get_admin_connection(), "daily"))));
