@@ -49,3 +49,5 @@ It was left unchanged. By a second reading, `idle_counters` reach only a directo
 
 `(0o770, "stat")` was added again for `full`, and the test then failed in one of two runs; the log does not name the case. Such a directory now has an attribute timeout, so its `stat` need not reach the daemon, which the case assumes.
 It was removed again. A `PermissionError` of `stat` is no longer ignored.
+
+The case is back, in all three modes. Its `statx` has `AT_STATX_FORCE_SYNC`, so it reaches the daemon also while the directory has an attribute timeout. It passed 20 of 20 runs in each mode.

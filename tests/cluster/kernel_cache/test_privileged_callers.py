@@ -18,7 +18,8 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 CAPABILITY_VERSION = 0x20080522
 CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH = 1, 2
 IN_OPEN = 0x20
-AT_FDCWD, AT_EACCESS = -100, 0x200
+AT_FDCWD, AT_EACCESS, AT_STATX_FORCE_SYNC = -100, 0x200, 0x2000
+STATX_BASIC_STATS = 0x7ff
 INOTIFY_DESCRIPTOR = LIBC.inotify_init()
 # Each takes a directory that has the file `frame`, the link `latest` and the directory `cache`.
 PRIVATE_CALLS = {
@@ -207,21 +208,26 @@ class PrivateWalkTest(SquashedMountTest):
         self.assertEqual(get_error_name(os.rename, shot / "current", self.local / "public/moved"), "EACCES")
 
     def test_names_stay_uncached_until_a_thread_that_was_not_refused_exits(self):
-        # The first call sends a getattr, and the second at least a read of the ACL.
-        for mode, call in [(0o700, "stat"), (0o770, "listdir")]:
+        # Each stat sends a getattr, and the listing at least a read of the ACL. A directory with rights for its
+        # group can have an attribute timeout, which only AT_STATX_FORCE_SYNC bypasses.
+        statements = {
+            (0o700, "stat"): "os.stat(path)",
+            (0o770, "listdir"): "with contextlib.suppress(PermissionError): os.listdir(path)",
+            (0o770, "stat"): f"assert ctypes.CDLL(None).statx({AT_FDCWD}, path.encode(), {AT_STATX_FORCE_SYNC}, "
+                             f"{STATX_BASIC_STATS}, ctypes.create_string_buffer(256)) == 0"}
+        for (mode, call), statement in statements.items():
             top = f"{call}{mode:o}"
             self.make_private_tree(top)
             (self.remote / top).chmod(mode)
             self.wait_until_owner_finds_cached(f"{top}/shot/cache")
-            errors = "PermissionError" if call == "listdir" else "()"
-            program = f"import os, sys\ntry: os.{call}(sys.argv[1])\nexcept {errors}: pass\nprint(flush=True); input()"
+            program = f"import contextlib, ctypes, os, sys\npath = sys.argv[1]\n{statement}\nprint(flush=True); input()"
             with subprocess.Popen([sys.executable, "-c", program, self.local / top], stdin=subprocess.PIPE,
                                   stdout=subprocess.PIPE) as process:
                 process.stdout.readline()
                 results = {self.is_cached(f"{top}/shot/cache", USER, GROUP, check_count=1) for _ in iterate_until_leased()}
                 process.communicate(b"\n")
             if CACHES_ATTRIBUTES:
-                self.assertEqual(results, {False})
+                self.assertEqual(results, {False}, top)
             self.wait_until_owner_finds_cached(f"{top}/shot/cache")
 
     def test_capability_holder_keeps_the_rights_of_its_group(self):
