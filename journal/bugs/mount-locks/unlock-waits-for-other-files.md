@@ -19,3 +19,6 @@ Without the wait, the same test had 2,932 stale reads under the lock. A release 
 The wait [also applies to shared locks](lock-file-does-not-order-writes.md).
 
 **Test.** `tests/known_bugs/suspects/unlock_blocks_other_processes.py` expects the failure.
+
+**No rule can separate the two cases.** Let a holder lock `L`, another process write `F` while its shard is down, and the holder unlock. If that process works for the holder, an early release lets its write overwrite the next holder's.
+If it does not, the wait is needless. The mount receives the same requests in both histories, so it must wait in both, or lose data in one. A second reading found no further option for the release itself.
