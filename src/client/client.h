@@ -78,10 +78,15 @@ class Client {
   [[nodiscard]] ReadCachePool& get_read_caches() { return read_caches_; }
 
   [[nodiscard]] MemoryBudget& get_metadata_budget() { return metadata_budget_; }
+  // Counts the batches that directory readers are fetching.
+  [[nodiscard]] MemoryBudget& get_listing_budget() { return listing_budget_; }
   // Each gets the recalls that a gateway sends for its epoch.
   [[nodiscard]] auto& get_recall_listeners() { return recall_listeners_; }
 
  private:
+  // Four full batches of DirectoryReader.
+  static constexpr size_t kMaximumFetchedEntryCount = size_t{4} << 16;
+
   // Bounds an attempt through a node that answers probes but not the request.
   static constexpr Duration kAttemptTimeout = 30s;
 
@@ -117,6 +122,7 @@ class Client {
   absl::flat_hash_map<LeaseEpoch, std::function<void(const RecallBatch&)>> recall_listeners_;
   MemoryBudget metadata_budget_;
   MemoryBudget write_budget_;
+  MemoryBudget listing_budget_{kMaximumFetchedEntryCount * sizeof(DirectoryEntry)};
   UploadWindow upload_window_;
   ReadCachePool read_caches_;
   TaskScope scope_;

@@ -13,4 +13,4 @@ now take 82 MiB. With replies of the size that newer kernels allow it was 280 Mi
 
 **Cost.** More FUSE requests per listing on newer kernels.
 
-**Still open.** Batches that are being fetched are not counted, so memory also grows with the threads that list at once.
+The batches that are being fetched were not counted, which was [fixed later](concurrent-listings-memory.md).

@@ -22,3 +22,22 @@ one batch. `KnownIssueSecondReplacingLinkOfANameAppearsInOnlyOneBatch` is an exp
 
 Such a listing has only names that existed together; the wrong value is the repeated `d_ino`. I listed 500 of 6,000 entries, renamed the temporary
 names among them over their frames, and listed the rest. ext4 repeated 221 inodes, and libfuse 3.14's `passthrough_ll` 174.
+
+## Why the rest needs memory for the whole directory
+
+Take a listing that has returned `a` and `b`, and stops. Both files are then renamed over a name `x` that it has not reached. `x` existed throughout, so it must be listed, or `rsync --delete` deletes its copy.
+It has had three targets, and two are listed. The only right answer is the first, a deleted file. With more renames, no fixed number of previous targets has it.
+
+`x` can be any unlisted name, and the listing can stay open for any time. So the client or the servers must keep the first target of every unlisted name for each open listing.
+No fix has bounded memory. The other choices are to omit `x`, to fail the listing, or to invent an inode number, and each breaks more programs than a repeated `d_ino`, which ext4 returns too.
+
+**Attempt: read the whole directory ahead.** One constant in an unoptimized build, on 700,000 entries, one run each:
+
+| Read-ahead | Repeated inodes in that history | First entry | Peak memory with one listing | With eight at once |
+|---|---|---|---|---|
+| 65,536 entries | 1 | 0.4 s | 55 MiB | 165 MiB |
+| Everything | 0 | 2.1 s | 421 MiB | 1,936 MiB |
+
+It removes the repetition, and lets any user exhaust the machine's memory with open descriptors. It was not kept. A snapshot for each listing would move that space to the servers, and need a new format and a write for each `opendir`.
+
+**Smaller batches (K77)** are the same bug, and need the same two replacements or three exchanged names. `ReplacingLinkAppearsOnceAfterABatchIsFreed` shows that one replacement does not suffice, as the known issues had implied.

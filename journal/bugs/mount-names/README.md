@@ -11,6 +11,7 @@
 - [`rename` and `link` published a file whose writes had failed](012-rename-publishes-failed-write.md)
 - [Directory descriptors grew a mount without a bound](096-directory-descriptors.md)
 - [A listing showed one frame under its temporary and its final name](105-listing-two-names.md)
+- [Concurrent listings grew a mount without a bound](concurrent-listings-memory.md)
 - [A working directory stopped following moves](108-working-directory-stays.md)
 - [Directory renames returned `ESTALE`](109-rename-estale.md)
 - [Legal moves failed with a stale `EINVAL` or `ENOTEMPTY`](110-stale-rename-errors.md)

@@ -163,6 +163,8 @@ Task<Status> DirectoryReader::fetch_entries() {
   ReadDirectoryRequest request = request_;
   request.cookie = end_cookie_;
   EntryBatch batch{returned_links_};
+  MemoryBudget& budget = session_->get_client().get_listing_budget();
+  MemoryBudget::Reservation reservation(budget);
   bool is_last_page = false;
   while (!is_last_page && batch.entries.size() < read_ahead_count_) {
     request.entry_limit =
@@ -173,6 +175,9 @@ Task<Status> DirectoryReader::fetch_entries() {
     for (DirectoryEntry& entry : page.entries) {
       if (batch.add_link(entry, batch.entries.size())) batch.entries.push_back(std::move(entry));
     }
+    reservation.set_size(batch.entries.size() * sizeof(DirectoryEntry));
+    // A wait for the budget could last as long as the outage of another directory's shard.
+    if (budget.is_exhausted()) break;
   }
   CO_RETURN_IF_ERROR(co_await reread_outdated_entries(*session_, request, batch));
   co_await restore_replaced_targets(*session_, request, batch);

@@ -22,7 +22,8 @@ class DirectoryReader {
  public:
   static constexpr size_t kMaximumReadAheadCount = 65536;
 
-  // It reads whole pages until it has `read_ahead_count` entries.
+  // It reads whole pages until it has `read_ahead_count` entries, or the client's listing budget is
+  // exhausted.
   DirectoryReader(Session& session, Credentials credentials, InodeId directory,
                   bool with_attributes = false, size_t read_ahead_count = 1);
 

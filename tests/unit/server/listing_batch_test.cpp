@@ -54,6 +54,36 @@ TEST_F(ListingBatchTest, ExchangedLinksAppearOnce) {
   EXPECT_EQ(read_last_inode(), entries_[kLastIndex].inode);
 }
 
+TEST_F(ListingBatchTest, BatchEndsAtTheBudgetOfConcurrentListings) {
+  const auto restart_listing = [&] {
+    reader_.emplace(*session_, Credentials(), kRootInode, /*with_attributes=*/false,
+                    client::DirectoryReader::kMaximumReadAheadCount);
+    return run_client(reader_->read_next_entries()).value().size();
+  };
+  client::MemoryBudget& budget = session_->get_client().get_listing_budget();
+  EXPECT_EQ(restart_listing(), entries_.size());
+  EXPECT_EQ(budget.get_used_bytes(), 0);
+  client::MemoryBudget::Reservation other_listings(budget);
+  other_listings.set_size((4 * client::DirectoryReader::kMaximumReadAheadCount - 1) *
+                          sizeof(DirectoryEntry));
+  EXPECT_LE(restart_listing(), kLastIndex);
+  rename_to_last_entry(0);
+  EXPECT_EQ(read_last_inode(), entries_[kLastIndex].inode);
+}
+
+TEST_F(ListingBatchTest, ReplacingLinkAppearsOnceAfterABatchIsFreed) {
+  reader_->release_entries(entries_[0].cookie);
+  rename_to_last_entry(0);
+  InodeId last_inode;
+  for (DirectoryCookie cookie = entries_[0].cookie; cookie != entries_[kLastIndex].cookie;) {
+    const auto batch = run_client(reader_->read_entries_after(cookie)).value();
+    ASSERT_FALSE(batch.empty());
+    cookie = batch.back().cookie;
+    last_inode = batch.back().inode;
+  }
+  EXPECT_EQ(last_inode, entries_[kLastIndex].inode);
+}
+
 TEST_F(ListingBatchTest, KnownIssueSecondReplacingLinkOfANameAppearsInOnlyOneBatch) {
   rename_to_last_entry(0);
   rename_to_last_entry(1);
