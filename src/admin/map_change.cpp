@@ -87,7 +87,7 @@ Task<Status> confirm_map(ClusterConnection& connection) {
   co_return co_await fetch_map_version(connection, version, std::move(updated_nodes));
 }
 
-Task<Status> wait_for_map_enforcement(ClusterConnection& connection, MapVersion version) {
+Task<Result<bool>> wait_for_map_majorities(ClusterConnection& connection, MapVersion version) {
   std::set<NodeId> updated_nodes = co_await wait_for_updated_nodes(connection, version);
   CO_RETURN_IF_ERROR(co_await fetch_map_version(connection, version, updated_nodes));
   const std::shared_ptr<const ClusterMap> map = connection.share_map();
@@ -105,8 +105,13 @@ Task<Status> wait_for_map_enforcement(ClusterConnection& connection, MapVersion 
     if (!has_majority(former.replicas, updated_nodes))
       co_return make_error(make_unconfirmed_error(former.replicas));
   }
-  if (updated_nodes.size() < map->nodes.size())
-    co_await sleep_for(kMapLeaseDuration + kMapLeaseDriftMargin);
+  co_return updated_nodes.size() >= map->nodes.size();
+}
+
+Task<Status> wait_for_map_enforcement(ClusterConnection& connection, MapVersion version) {
+  CO_ASSIGN_OR_RETURN(const bool are_all_nodes_updated,
+                      co_await wait_for_map_majorities(connection, version));
+  if (!are_all_nodes_updated) co_await sleep_for(kMapLeaseDuration + kMapLeaseDriftMargin);
   co_return Status();
 }
 

@@ -10,8 +10,10 @@ inline constexpr Duration kMapChangeTimeout = 10s;
 
 // Returns when `connection` and every node that answers have `version` of the map.
 Task<Status> wait_for_map_distribution(ClusterConnection& connection, MapVersion version);
+// The same, and every later confirmation of a map obtains `version`; see server::MapConfirmer.
+// Fails with kUnavailable if a majority of some shard lacks it. Returns true if every node has it.
+Task<Result<bool>> wait_for_map_majorities(ClusterConnection& connection, MapVersion version);
 // The same, and no other node serves a client by an older map afterwards.
-// Fails with kUnavailable if a majority of some shard lacks `version`. See server::MapConfirmer.
 Task<Status> wait_for_map_enforcement(ClusterConnection& connection, MapVersion version);
 
 // Returns a version with every change of the map that was acknowledged before this call.

@@ -18,7 +18,11 @@ Task<Status> create_snapshot(ClusterConnection& connection, std::string name) {
   CO_RETURN_IF_ERROR(co_await connection.refresh_map());
   const controller::CreateSnapshotRequest request{std::move(name),
                                                   connection.get_map().snapshot_catalog.last_epoch};
-  co_return co_await change_cluster_map(connection, request, kSnapshotRequestTimeout);
+  CO_ASSIGN_OR_RETURN(const MapVersion version,
+                      co_await send_command(connection, request, kSnapshotRequestTimeout));
+  // A node confirms its map before it reports a missing snapshot, so no lease has to end.
+  CO_RETURN_IF_ERROR(co_await wait_for_map_majorities(connection, version));
+  co_return Status();
 }
 
 Task<Status> delete_snapshot(ClusterConnection& connection, std::string name) {

@@ -108,6 +108,9 @@ class Gateway {
     const auto snapshot = std::ranges::find(snapshots, tag, &SnapshotInfo::tag);
     return snapshot != snapshots.end() && (epoch == SnapshotEpoch() || epoch == snapshot->epoch);
   }
+  [[nodiscard]] bool has_snapshot_epoch_ended(SnapshotEpoch epoch) const {
+    return router_.get_map().snapshot_catalog.has_epoch_ended(epoch);
+  }
 
   // Front ends measure the requests of their clients here.
   ActivityMeter& get_meter() { return meter_; }

@@ -27,3 +27,4 @@
 - [`undelete` gave a path to an older directory instead of its last file](undelete-prefers-older-directory.md)
 - [Moves on slow disks prevented every snapshot](moves-starve-snapshots.md)
 - [One listing in a snapshot scanned the directory's whole history in one step](listing-scans-whole-history.md)
+- [A new snapshot was stale through a node with an older map](new-snapshot-is-stale.md)

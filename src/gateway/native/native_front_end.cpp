@@ -4,6 +4,7 @@
 #include "gateway/native/acl_stripping.h"
 #include "gateway/native/directory_name.h"
 #include "protocol/export_operations.h"
+#include "protocol/snapshot_operations.h"
 #include "topology/revocation_query.h"
 
 namespace reelfs::gateway {
@@ -389,7 +390,21 @@ Task<Status> check_inodes_are_exported(Gateway& gateway, const Request& request,
 struct SnapshotReference {
   SnapshotTag tag;
   SnapshotEpoch epoch;
+  // The home shard of the requested inode.
+  ShardId shard;
 };
+
+// Returns the error for a snapshot that this node's confirmed map lacks. That map can precede the
+// snapshot's creation, but every shard has recorded the attempt before any map lists the snapshot.
+Task<Error> explain_unknown_snapshot(Gateway& gateway, SnapshotReference snapshot) {
+  const Result<SnapshotEpoch> epoch =
+      co_await gateway.execute_request(GetSnapshotEpochRequest{snapshot.shard, snapshot.tag});
+  if (!epoch && is_transient(epoch.error().code)) co_return epoch.error();
+  const bool may_exist = epoch && *epoch != SnapshotEpoch() &&
+                         (snapshot.epoch == SnapshotEpoch() || snapshot.epoch == *epoch) &&
+                         !gateway.has_snapshot_epoch_ended(*epoch);
+  co_return Error{may_exist ? ErrorCode::kUnavailable : ErrorCode::kStaleInode};
+}
 
 // The shard of a snapshot's inode can have an older map than this node.
 template <typename Response>
@@ -397,7 +412,7 @@ Task<Result<Response>> execute_if_snapshot_exists(Gateway& gateway, SnapshotRefe
                                                   Task<Result<Response>> task) {
   CO_RETURN_IF_ERROR(co_await gateway.get_map_lease().confirm_map());
   if (!gateway.has_snapshot(snapshot.tag, snapshot.epoch))
-    co_return make_error(ErrorCode::kStaleInode);
+    co_return make_error(co_await explain_unknown_snapshot(gateway, snapshot));
   co_return co_await task;
 }
 
@@ -410,7 +425,8 @@ std::optional<SnapshotReference> find_unknown_snapshot([[maybe_unused]] const Ga
     visit_request_inodes(request, [&](InodeId inode, Capability /*capability*/) {
       if (!is_snapshot_inode(inode) || is_snapshot_directory(inode)) return;
       const SnapshotReference snapshot{get_snapshot_tag(inode),
-                                       SnapshotEpoch(request.capabilities.snapshot_epoch)};
+                                       SnapshotEpoch(request.capabilities.snapshot_epoch),
+                                       get_home_shard(inode)};
       if (!gateway.has_snapshot(snapshot.tag, snapshot.epoch)) unknown = snapshot;
     });
   }

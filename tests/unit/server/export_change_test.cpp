@@ -7,6 +7,7 @@
 #include "admin/recovery.h"
 #include "admin/snapshots.h"
 #include "controller/commands/snapshot_requests.h"
+#include "metadata/snapshot/messages.h"
 #include "protocol/export_operations.h"
 #include "restricted_client.h"
 
@@ -256,6 +257,42 @@ TEST_F(ExportChangeTest, NodeWithAnOldMapFindsANewSnapshot) {
     ASSERT_TRUE(is_ok(directory));
     EXPECT_TRUE(is_ok(reader.send_raw(LookupRequest{{}, {directory->inode, name}})));
   }
+}
+
+TEST_F(ExportChangeTest, SnapshotThatOnlyTheShardsKnowIsNotStale) {
+  // The controller may have committed this attempt, and given its map only to a failed node.
+  admin::ClusterConnection& connection = cluster_->get_admin_connection();
+  const SnapshotEpoch epoch(1);
+  const SnapshotTag tag(1);
+  const ShardId shard = get_home_shard(secret_);
+  ASSERT_TRUE(is_ok(simulator_.run_task(connection.get_router().call_leader(
+      shard, metadata::snapshot::EnterBarrierRequest{.epoch = epoch, .tag = tag}))));
+  ASSERT_TRUE(is_ok(simulator_.run_task(
+      connection.get_router().call_leader(shard, metadata::snapshot::LeaveBarrierRequest{epoch}))));
+  RestrictedClient reader = connect_client({PeerRole::kAdministrator});
+  const auto read_attributes = [&](SnapshotTag read_tag) {
+    return get_error_code(
+        reader.send_raw(GetAttributesRequest{assign_snapshot_tag(secret_, read_tag)}));
+  };
+  EXPECT_EQ(read_attributes(tag), ErrorCode::kUnavailable);
+  EXPECT_EQ(read_attributes(tag.get_next()), ErrorCode::kStaleInode);
+}
+
+TEST_F(ExportChangeTest, CreationOfASnapshotFailsIfAShardMajorityMayMissIt) {
+  RestrictedClient administrator = connect_client({PeerRole::kAdministrator});
+  SimulatedProcess& process = administrator.host.process;
+  auto& connection =
+      process.adopt_object(administrator
+                               .run_task(admin::ClusterConnection::connect_to_cluster(
+                                   process.get_network(), {cluster_->get_address(NodeId(0))}))
+                               .value());
+  for (const NodeInfo& node : connection.get_map().nodes) {
+    if (node.id != connection.get_map().controller.replicas.front())
+      simulator_.get_network().block_link(process.get_host(), cluster_->get_host(node.id));
+  }
+  const Status status = administrator.run_task(admin::create_snapshot(connection, "daily"));
+  ASSERT_FALSE(status);
+  EXPECT_THAT(describe_error(status.error()), testing::HasSubstr("the change is stored"));
 }
 
 TEST_F(ExportChangeTest, CommandFailsIfAShardMajorityMayKeepTheOldMap) {
