@@ -44,3 +44,4 @@ Independent checks, outside suites, and leads from reading.
 - [Review of the changed tests and of replicated state, 3005b7f4 to 02f059bf](changed-tests-and-gates.md)
 - [Review of `--kernel-cache-mode checked`](checked-mode.md)
 - [Review of the changed tests, gates and promises up to 7e6bb938](changed-tests-and-promises.md)
+- [Independent test of the operator's tools in 0.5.0](operator-tools-of-0.5.0.md)

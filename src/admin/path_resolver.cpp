@@ -28,6 +28,10 @@ Task<std::string> PathResolver::find_path(InodeId inode, TimePoint deadline) {
     scans_.clear();
     expiry_time_ = get_loop().get_time() + kPathLifetime;
   }
+  if (is_snapshot_inode(inode)) {
+    const std::string live_path = co_await find_path(get_live_inode(inode), deadline);
+    co_return fmt::format("{} (in a snapshot)", live_path);
+  }
   std::string path;
   for (size_t depth = 0; inode != kRootInode; ++depth) {
     ParentEntry entry = entries_[inode];

@@ -1,6 +1,7 @@
 #include "topology/revocation.h"
 
 #include <algorithm>
+#include <charconv>
 
 namespace reelfs {
 namespace {
@@ -12,6 +13,13 @@ constexpr size_t kMaximumRevokedNameSize = 256;
 }  // namespace
 
 std::string make_node_credential_name(NodeId node) { return fmt::format("node-{}", node); }
+
+std::optional<NodeId> parse_node_credential_name(std::string_view name) {
+  NodeId node;
+  const std::string_view number = name.substr(name.find('-') + 1);
+  std::from_chars(number.data(), number.data() + number.size(), node.value);
+  return name == make_node_credential_name(node) ? std::optional(node) : std::nullopt;
+}
 
 bool is_revoked(const std::vector<Revocation>& revocations, const PeerIdentity& identity) {
   return std::ranges::any_of(

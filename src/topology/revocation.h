@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,8 @@ struct Revocation {
 };
 
 [[nodiscard]] std::string make_node_credential_name(NodeId node);
+// Returns the node whose credential has or would have `name`.
+[[nodiscard]] std::optional<NodeId> parse_node_credential_name(std::string_view name);
 
 // Both require that `revocations` is sorted.
 [[nodiscard]] bool is_revoked(const std::vector<Revocation>& revocations,

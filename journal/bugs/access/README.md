@@ -52,3 +52,4 @@
 - [An open NFS file lost its data when it returned to a read-only export](open-forgets-its-export.md)
 - [A mount became writable after `remount,ro`](remount-becomes-writable.md)
 - [Nodes granted rights after the command that removed them had returned](stale-map-confirmation.md)
+- [Revoking a worker's name revoked a server](worker-name-revokes-server.md)

@@ -70,3 +70,4 @@
 - [A lock call rewrites all locks of its session on the file (open)](lock-call-rewrites-session-row.md)
 - [A large partition does not split below 4 GiB of free space (open)](large-partition-needs-free-space.md)
 - [`status` did not say why the drain of a node waited for ever](node-drain-hides-unreadable-range.md)
+- [A lost machine could not be replaced without a spare node](lost-machine-has-no-files.md)

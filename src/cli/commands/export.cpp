@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
@@ -6,6 +7,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "admin/display_text.h"
 #include "admin/exports.h"
 #include "admin/map_change.h"
 #include "cli/admin_client.h"
@@ -30,8 +32,8 @@ void print_exports(const ClusterMap& map) {
   for (const Export& entry : map.exports) {
     std::vector<std::string> networks;
     std::ranges::transform(entry.networks, std::back_inserter(networks), format_ip_network);
-    fmt::print("{}  {}  {}, {}, {}{}\n", entry.path, fmt::join(networks, ","),
-               entry.is_read_only ? "read-only" : "read-write",
+    fmt::print("{}  {}  {}, {}, {}{}\n", admin::escape_control_characters(entry.path),
+               fmt::join(networks, ","), entry.is_read_only ? "read-only" : "read-write",
                entry.squashes_root ? "root squashed" : "root not squashed",
                entry.allows_unprivileged_ports ? "any port" : "privileged ports",
                entry.resolves_groups ? ", groups resolved by the server" : "");
@@ -44,6 +46,8 @@ std::string quote_path(const std::string& path) {
     return absl::ascii_isalnum(character) || absl::StrContains("/._-", character);
   };
   if (std::ranges::all_of(path, is_plain)) return path;
+  if (admin::escape_control_characters(path) != path)
+    return fmt::format("$'{}'", absl::CEscape(path));
   return fmt::format("'{}'", absl::StrReplaceAll(path, {{"'", R"('\'')"}}));
 }
 

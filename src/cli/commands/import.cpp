@@ -48,7 +48,7 @@ Status check_import_options(const transfer::ImportOptions& options) {
   if (options.source_directory.empty() || options.path.empty())
     return make_error(ErrorCode::kInvalidArgument, "--source and --path must not be empty");
   for (const absl::string_view name : absl::StrSplit(options.path, '/')) {
-    if (name == "." || name == "..")
+    if (name == "." || name == ".." || std::string(name) == kSnapshotDirectoryName)
       return make_error(ErrorCode::kInvalidArgument, "--path must not contain '{}'",
                         std::string(name));
   }

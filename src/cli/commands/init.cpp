@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include <set>
 
 #include "cli/commands/commands.h"
@@ -54,7 +56,7 @@ Status warn_about_repeated_host(const std::vector<std::string>& machines) {
   std::set<std::string> hosts;
   for (const std::string& machine : machines) {
     ASSIGN_OR_RETURN(const HostAndPort parts, parse_address(machine.substr(0, machine.find('@'))));
-    if (hosts.insert(parts.host).second) continue;
+    if (hosts.insert(absl::AsciiStrToLower(parts.host)).second) continue;
     fmt::print(
         stderr,
         "reelfs: warning: --node names the host {} more than once. It can hold several copies of "
@@ -76,6 +78,10 @@ Status initialize_cluster(InitArguments arguments) {
   for (const std::string& address : arguments.floating_addresses) {
     RETURN_IF_ERROR(failover::parse_ipv4_address(address));
   }
+  RETURN_IF_ERROR(check_control_characters("--node", arguments.machines));
+  RETURN_IF_ERROR(
+      check_control_characters("--data-directory", std::array{arguments.data_directory}));
+  RETURN_IF_ERROR(check_control_characters("--data-disk", arguments.data_disks));
   RETURN_IF_ERROR(check_data_disk_paths(arguments.data_directory, arguments.data_disks));
   if (arguments.specification.data_lane_count == 0)
     arguments.specification.data_lane_count = choose_data_lane_count(arguments.data_disks.size());

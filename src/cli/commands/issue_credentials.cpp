@@ -3,6 +3,7 @@
 #include "cli/commands/commands.h"
 #include "cli/config/client_config.h"
 #include "cli/config/cluster_directory.h"
+#include "topology/revocation.h"
 
 namespace reelfs::cli {
 namespace {
@@ -30,6 +31,12 @@ Status validate_holder_name(const std::string& name) {
 
 Status issue_client_credentials(const IssueCredentialsArguments& arguments) {
   RETURN_IF_ERROR(validate_holder_name(arguments.name));
+  if (parse_node_credential_name(arguments.name)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--name '{}' is reserved for a server, which its revocation would stop; "
+                      "choose another name",
+                      arguments.name);
+  }
   const ClusterDirectory directory(arguments.directory);
   ASSIGN_OR_RETURN(const PeerRole role, parse_role_name(arguments.role));
   if (!arguments.export_path.empty()) {

@@ -52,15 +52,33 @@ void report_floating_addresses(const NodeSettings& settings) {
   }
 }
 
+// A lost machine takes its config file and key with it, and its replacement needs new ones.
+std::optional<NodeId> find_dead_node(const ClusterMap& map, const std::string& address,
+                                     const std::string& failure_domain) {
+  for (const NodeInfo& node : map.nodes) {
+    if (node.state == NodeState::kDead && node.address == address &&
+        node.failure_domain == failure_domain)
+      return node.id;
+  }
+  return std::nullopt;
+}
+
 Status add_cluster_node(const AddNodeArguments& arguments) {
   const ClusterDirectory directory(arguments.directory);
+  RETURN_IF_ERROR(
+      check_control_characters("--failure-domain", std::array{arguments.failure_domain}));
+  RETURN_IF_ERROR(
+      check_control_characters("--data-directory", std::array{arguments.data_directory}));
+  RETURN_IF_ERROR(check_control_characters("--data-disk", arguments.data_disks));
   RETURN_IF_ERROR(check_data_disk_paths(arguments.data_directory, arguments.data_disks));
   ASSIGN_OR_RETURN(const HostAndPort address, parse_node_address(arguments.address));
   ASSIGN_OR_RETURN(const auto client,
                    AdminClient::connect_to_cluster(directory.get_path() / kClientConfigName));
   admin::ClusterConnection& connection = client->get_connection();
   const std::string failure_domain = make_failure_domain(arguments.failure_domain, address.host);
-  if (!arguments.allows_new_rack)
+  const std::optional<NodeId> dead_node =
+      find_dead_node(connection.get_map(), arguments.address, failure_domain);
+  if (!arguments.allows_new_rack && !dead_node)
     RETURN_IF_ERROR(controller::check_capacity_with_node(connection.get_map(), failure_domain));
   // Adding the node makes them move.
   const std::vector<std::string> floating_addresses = collect_floating_addresses(*client);
@@ -68,8 +86,10 @@ Status add_cluster_node(const AddNodeArguments& arguments) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--floating-interface is given, but no node holds a floating address");
   }
-  ASSIGN_OR_RETURN(const NodeId node, client->run_task(admin::add_node(
-                                          connection, arguments.address, failure_domain)));
+  ASSIGN_OR_RETURN(
+      const NodeId node,
+      dead_node ? Result<NodeId>(*dead_node)
+                : client->run_task(admin::add_node(connection, arguments.address, failure_domain)));
   const auto shares_host = [&](const NodeInfo& other) {
     return other.id != node && other.state != NodeState::kRemoved &&
            parse_address(other.address).value_or(HostAndPort()).host == address.host;
@@ -85,9 +105,10 @@ Status add_cluster_node(const AddNodeArguments& arguments) {
   RETURN_IF_ERROR(
       directory.write_node_files(connection.get_map(), node, settings, output_directory));
   fmt::print(
-      "Added node {}. Move {} to its machine, create the empty directory {}, and run:\n"
+      "{} node {}. Move {} to its machine, create the empty directory {}, and run:\n"
       "{}  reelfs server --config server.toml\n",
-      node, output_directory.native(), arguments.data_directory,
+      dead_node ? "Wrote new files for the dead" : "Added", node, output_directory.native(),
+      arguments.data_directory,
       arguments.data_disks.empty() ? "" : "  reelfs disk format --config server.toml\n");
   if (is_first_on_host && !floating_addresses.empty()) report_floating_addresses(settings);
   return {};

@@ -32,6 +32,18 @@ Status check_name_was_issued(const RevokeCredentialsArguments& arguments) {
   return {};
 }
 
+// Earlier releases have issued the names of servers to clients too.
+Status check_name_is_not_a_server(const std::string& name, const ClusterMap& map) {
+  const std::optional<NodeId> node = parse_node_credential_name(name);
+  if (!node ||
+      (node->value < map.nodes.size() && map.nodes[node->value].state == NodeState::kRemoved))
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "--name '{}' would revoke the cluster's server node {} for ever. Revoke a "
+                    "client of that name with --certificate; --force revokes the server too",
+                    name, *node);
+}
+
 Status revoke_holder_credentials(const RevokeCredentialsArguments& arguments) {
   ASSIGN_OR_RETURN(const ClientConfig config,
                    load_client_config(arguments.config_path, PeerRole::kAdministrator));
@@ -51,6 +63,8 @@ Status revoke_holder_credentials(const RevokeCredentialsArguments& arguments) {
   if (!arguments.name.empty() && !arguments.is_forced)
     RETURN_IF_ERROR(check_name_was_issued(arguments));
   ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments.config_path));
+  if (!arguments.is_forced)
+    RETURN_IF_ERROR(check_name_is_not_a_server(arguments.name, client->get_connection().get_map()));
   RETURN_IF_ERROR(client->run_task(admin::revoke_credential(client->get_connection(), revocation)));
   fmt::print("Revoked {} of '{}'.\n",
              revocation.serial_number == 0
@@ -72,7 +86,8 @@ void add_revoke_credentials_command(CLI::App& app) {
   selection.add_option("--certificate", arguments->certificate_path, "One certificate")
       ->type_name("FILE");
   selection.require_option(1);
-  command.add_flag("--force", arguments->is_forced, "Revoke a --name that was never issued");
+  command.add_flag("--force", arguments->is_forced,
+                   "Revoke a --name that was never issued, or is a server's");
   set_command_action(command, [arguments] { return revoke_holder_credentials(*arguments); });
 }
 

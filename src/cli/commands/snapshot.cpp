@@ -141,7 +141,8 @@ void add_snapshot_command(CLI::App& app) {
             connection, {values.name, values.interval_minutes * 1min, values.retained_count});
       });
   constexpr uint32_t kMinutesPerDay = 24 * 60;
-  const std::map<std::string, uint32_t> units{{"min", 1}, {"h", 60}, {"d", kMinutesPerDay}};
+  const std::map<std::string, uint32_t> units{
+      {"m", 1}, {"min", 1}, {"h", 60}, {"d", kMinutesPerDay}};
   schedule
       .add_option("--every", arguments->interval_minutes, "The interval, such as 15min, 1h or 7d")
       ->required()

@@ -21,8 +21,9 @@ Result<Duration> parse_trash_duration(std::string_view option, const std::string
   int64_t count = 0;
   const char* const end = text.data() + text.size();
   const auto [suffix, error] = std::from_chars(text.data(), end, count);
+  const std::string_view unit_name(suffix, end);
   for (const auto& [name, unit] : admin::kDurationUnits) {
-    if (error == std::errc() && std::string_view(suffix, end) == name && count >= 0 &&
+    if (error == std::errc() && (unit_name == "min" ? "m" : unit_name) == name && count >= 0 &&
         count <= kMaximumDuration / unit)
       return count * unit;
   }

@@ -1,5 +1,8 @@
 #include "cli/config/cluster_directory.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "base/codec.h"
@@ -183,7 +186,8 @@ Status ClusterDirectory::retire_authority() const {
 Result<std::optional<bool>> ClusterDirectory::was_name_issued(const std::string& name) const {
   if (!does_path_exist(path_ / kIssuedNamesName)) return std::nullopt;
   ASSIGN_OR_RETURN(const std::string names, read_whole_file(path_ / kIssuedNamesName));
-  return ("\n" + names).find("\n" + name + "\n") != std::string::npos;
+  const std::vector<std::string> lines = absl::StrSplit(names, absl::ByAnyChar("\r\n"));
+  return std::ranges::find(lines, name) != lines.end();
 }
 
 Status ClusterDirectory::remove_files(size_t node_count) const {
@@ -225,7 +229,9 @@ Result<std::string> ClusterDirectory::write_credentials(
   const std::string key_name = fmt::format("{}.key", get_role_name(identity.role));
   RETURN_IF_ERROR(ensure_directory(output_directory));
   if (does_path_exist(path_ / kIssuedNamesName)) {
-    RETURN_IF_ERROR(append_to_file(path_ / kIssuedNamesName, identity.name + '\n'));
+    ASSIGN_OR_RETURN(const std::string names, read_whole_file(path_ / kIssuedNamesName));
+    const char* const separator = names.empty() || names.ends_with('\n') ? "" : "\n";
+    RETURN_IF_ERROR(append_to_file(path_ / kIssuedNamesName, separator + identity.name + '\n'));
   }
   RETURN_IF_ERROR(write_whole_file(output_directory / kAuthorityCertificateName,
                                    credentials.authority_certificate, kPublicFileMode));
@@ -236,6 +242,15 @@ Result<std::string> ClusterDirectory::write_credentials(
   return fmt::format(
       "\n[tls]\nauthority_certificate = \"{}\"\ncertificate = \"{}\"\nprivate_key = \"{}\"\n",
       kAuthorityCertificateName, certificate_name, key_name);
+}
+
+Status check_control_characters(std::string_view option, std::span<const std::string> values) {
+  for (const std::string& value : values) {
+    if (std::ranges::any_of(value, absl::ascii_iscntrl))
+      return make_error(ErrorCode::kInvalidArgument, "{} {:?} must have no control character",
+                        option, value);
+  }
+  return {};
 }
 
 std::string make_failure_domain(const std::string& rack, const std::string& host) {

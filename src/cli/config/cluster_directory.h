@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -87,6 +88,9 @@ class ClusterDirectory {
 // Returns the failure domain of a node on `host`, in `rack` if that is not empty. The nodes of a
 // local cluster, all at 127.0.0.1, stand for separate machines.
 [[nodiscard]] std::string make_failure_domain(const std::string& rack, const std::string& host);
+
+// Refuses a control character in the `values` of `option`, such as the CR of a list with CRLF.
+Status check_control_characters(std::string_view option, std::span<const std::string> values);
 
 // Formats the data directory of a founding node from the initial map beside its config file. The
 // map is then removed: a disk that was formatted twice could vote twice in one election. Also

@@ -31,6 +31,23 @@ TEST_F(CommandLineTest, OptionValuesAreNotMisread) {
   EXPECT_TRUE(expect_failure(
       "reelfs issue-credentials --directory site --name $'a\\nb' --output-directory b", 1,
       "no control character"));
+  EXPECT_TRUE(expect_failure(init + "$'a:7000@rack0\\r'", 1, "no control character"));
+  EXPECT_TRUE(
+      expect_failure(init + "a:7000 --data-directory $'/data\\r'", 1, "no control character"));
+  EXPECT_TRUE(expect_failure("reelfs import --config a --source b --path /.snapshot/daily/b", 1,
+                             "must not contain '.snapshot'"));
+}
+
+TEST_F(CommandLineTest, ExportPathIsPrintedWithoutControlCharacters) {
+  ASSERT_TRUE(start_cluster(1));
+  ASSERT_TRUE(mount_through_node(0, "mount"));
+  EXPECT_TRUE(run_script(R"sh(
+    mkdir mount/$'a\e[2Jb'
+    reelfs export add --config cluster/client.toml --path /$'a\e[2Jb' --network 127.0.0.1 --read-write >output
+    [[ $(<output) != *$'\e'* ]]
+    cat output
+  )sh",
+                         R"(HOST:$'/a\033[2Jb')"));
 }
 
 TEST_F(CommandLineTest, ConnectionFailuresNameTheirCause) {

@@ -63,6 +63,51 @@ TEST_F(CredentialsTest, MistakesAreReported) {
                              "not valid for this cluster's authority"));
 }
 
+TEST_F(CredentialsTest, NameOfAServerIsNotIssuedOrRevokedByMistake) {
+  ASSERT_TRUE(start_cluster(3));
+  const std::string issue =
+      "reelfs issue-credentials --directory cluster --output-directory worker --name ";
+  const std::string revoke = "reelfs revoke-credentials --config cluster/client.toml --name ";
+  EXPECT_TRUE(expect_failure(issue + "node-1", 1, "is reserved for a server"));
+  EXPECT_TRUE(expect_failure(issue + "node-17", 1, "is reserved for a server"));
+  EXPECT_TRUE(expect_failure(revoke + "node-1", 1, "server node 1"));
+  EXPECT_TRUE(run_script(issue + "node-01 && " + revoke + "node-01"));
+  EXPECT_TRUE(run_script(revoke + "node-17 --force"));
+}
+
+TEST_F(CredentialsTest, IssuedNamesMayHaveCrlfAndLackTheLastLineBreak) {
+  ASSERT_TRUE(start_cluster(1));
+  EXPECT_TRUE(run_script(R"sh(
+    printf 'first\r\nsecond' >cluster/issued-names
+    reelfs issue-credentials --directory cluster --name third --output-directory third
+    for name in first second third; do
+      reelfs revoke-credentials --config cluster/client.toml --name $name
+    done
+  )sh"));
+}
+
+TEST_F(CredentialsTest, LostMachineGetsNewFilesWithoutASpareNode) {
+  ASSERT_TRUE(start_cluster(3));
+  ASSERT_TRUE(kill_nodes({0, 1, 2}));
+  ASSERT_TRUE(run_script(R"sh(
+    sed -i '1i dead_node_timeout_seconds = 10' cluster/node-*/server.toml
+    reelfs cluster start --directory cluster
+  )sh"));
+  ASSERT_TRUE(kill_nodes({2}));
+  EXPECT_TRUE(run_script(R"sh(
+    mv cluster/node-2 lost
+    address=$(jq -r .nodes[2].address cluster/cluster.json)
+    get_status() { reelfs status --config cluster/client.toml --json || true; }
+    until [[ $(get_status | jq -r .nodes[2].state) == dead ]]; do sleep 0.5; done
+    mkdir data
+    reelfs node add --directory cluster --address $address --data-directory $PWD/data
+    reelfs server --config cluster/node-2/server.toml &>server.log &
+    until reelfs status --config cluster/client.toml >/dev/null; do kill -0 $!; sleep 0.5; done
+    kill $!
+  )sh",
+                         "Wrote new files for the dead node 2"));
+}
+
 TEST_F(CredentialsTest, NodeIsRenewedByARestart) {
   ASSERT_TRUE(start_cluster(3));
   ASSERT_TRUE(run_script(R"sh(
