@@ -9,10 +9,10 @@ The client stores the range of the lost bytes in the inode's row, as a *loss mar
 A rename that has a destination to replace or exchange fails with `EIO` while its source has a mark.
 
 - The rename's plan already has a step on the source's shard. It adds a check there that assumes no mark, and reads the row only after that check has failed. A publish has no further request.
-- A write that covers the start or the end of the range shortens it, and so does a truncation. A resumed or repeated task therefore ends the mark.
+- A write that covers the start or the end of the range shortens it, and so does a truncation. A resumed or repeated task therefore ends the mark. An append does not.
 - The row has the change counter of its last truncation to 0, and ignores an older mark. Otherwise a worker that returns from an outage would mark the frame that its successor has written.
 
-`tests/models/loss_marks.py` explores the 113 states of a writer, a second writer and a publisher. Each of its six variants omits one rule and fails.
+`tests/models/loss_marks.py` explores the 183 states of a writer, a second writer and a publisher. Each of its eight variants omits one rule and fails.
 
 ## Options
 
@@ -29,7 +29,7 @@ A rename that has a destination to replace or exchange fails with `EIO` while it
 A failing `close` waits for one more commit, and so for the file's shard. A row has up to 9 more bytes after a truncation to 0.
 
 A mark can be false: the write may have committed before its session ended, or another client may have repeated it without a truncation before the mark arrived.
-One range covers all losses of a file. Such a file replaces another only after that range has been written again; removing the destination first always works.
+One range covers all losses of a file, and the bytes between them ([open](../bugs/mount-content/loss-mark-outlasts-rewrite.md)). Such a file replaces another only after that range has been written again; removing the destination first always works.
 
 No mark is stored if the export still refuses the writer's changes at its last `close`, or before feature version 5.
 

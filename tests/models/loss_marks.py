@@ -11,7 +11,8 @@ from typing import Iterator, NamedTuple, Optional
 
 BLOCK_COUNT = 2
 VARIANTS = ("close_does_not_wait", "mark_ignores_truncation", "any_write_clears_mark",
-            "truncation_keeps_mark", "expiry_drops_mark", "empty_file_gets_no_mark")
+            "truncation_keeps_mark", "expiry_drops_mark", "empty_file_gets_no_mark",
+            "refusal_keeps_old_counter", "append_shortens_mark")
 
 
 class State(NamedTuple):
@@ -23,6 +24,8 @@ class State(NamedTuple):
     has_first_byte_mark: bool = False
     # A client has emptied the file before the first writer's write, and after its last reply.
     has_unseen_truncation: bool = False
+    # The first writer's session was alive at its loss, and has then read the change counter.
+    was_refused: bool = False
     # The first writer. lost_begin is None while no write has failed.
     committed_count: int = 0
     lost_begin: Optional[int] = None
@@ -30,12 +33,18 @@ class State(NamedTuple):
     is_closed: bool = False
     # The second writer starts after the loss, with or without O_TRUNC.
     repeated_count: Optional[int] = None
+    # An append has put another block at this index, which nobody has overwritten yet.
+    appended_index: Optional[int] = None
     has_bad_publication: bool = False
 
 
 def list_first_writer_steps(state: State, variant: Optional[str]) -> Iterator[State]:
     if state.lost_begin is None and state.committed_count == 0:
         yield state._replace(lost_begin=0, has_pending_mark=True, has_unseen_truncation=True)
+        # That client has also written the first block.
+        rewritten = state._replace(lost_begin=1, stored_count=1, has_pending_mark=True)
+        yield rewritten._replace(has_unseen_truncation=True)
+        yield rewritten._replace(was_refused=True, has_unseen_truncation=variant == "refusal_keeps_old_counter")
     if state.lost_begin is None and state.committed_count < BLOCK_COUNT:
         count = state.committed_count + 1
         yield state._replace(committed_count=count, stored_count=count)
@@ -62,15 +71,20 @@ def list_second_writer_steps(state: State, variant: Optional[str]) -> Iterator[S
     if state.lost_begin is None:
         return
     if state.repeated_count is None:
+        if state.is_closed and state.appended_index is None and state.stored_count < BLOCK_COUNT:
+            index = state.stored_count
+            is_shortened = variant == "append_shortens_mark" and state.mark_begin == index
+            yield state._replace(stored_count=index + 1, appended_index=index, mark_begin=state.mark_begin + is_shortened)
         yield state._replace(repeated_count=0)
         begin = state.mark_begin if variant == "truncation_keeps_mark" else BLOCK_COUNT
         yield state._replace(repeated_count=0, was_emptied=True, stored_count=0, mark_begin=begin,
-                             has_first_byte_mark=False)
+                             has_first_byte_mark=False, appended_index=None)
     elif state.repeated_count < BLOCK_COUNT:
         count = state.repeated_count + 1
         begin = count if state.mark_begin == state.repeated_count else state.mark_begin
         yield state._replace(
             repeated_count=count, stored_count=max(state.stored_count, count),
+            appended_index=None if state.appended_index == state.repeated_count else state.appended_index,
             has_first_byte_mark=state.has_first_byte_mark and count > 1,
             mark_begin=BLOCK_COUNT if variant == "any_write_clears_mark" else begin)
 
@@ -79,10 +93,10 @@ def list_successors(state: State, variant: Optional[str]) -> Iterator[State]:
     yield from list_first_writer_steps(state, variant)
     yield from list_second_writer_steps(state, variant)
     # The check holds the inode's lock until the commit. Who empties a file answers for its content.
-    # So does one who writes to it after an unseen truncation.
-    has_new_writer = state.was_emptied or (state.has_unseen_truncation and state.stored_count > 0)
+    # So does one who writes to it after a truncation that an ended session has not seen.
+    has_new_writer = state.was_emptied or (state.has_unseen_truncation and not state.was_refused and state.stored_count > 0)
     if state.is_closed and state.mark_begin == BLOCK_COUNT and not state.has_first_byte_mark and not has_new_writer:
-        yield state._replace(has_bad_publication=state.stored_count < BLOCK_COUNT)
+        yield state._replace(has_bad_publication=state.stored_count < BLOCK_COUNT or state.appended_index is not None)
 
 
 def is_correct(variant: Optional[str]) -> bool:

@@ -45,3 +45,6 @@
 - [A truncation beside a `stat` wrote zeros over another mount's append](truncation-beside-stat-writes-padding.md)
 - [A write-back zeroed an extending write to a dirty mapped page (open for some callers)](write-back-zeroes-extending-write.md)
 - [`write` gives `EFAULT` for a buffer in device memory (open)](write-from-device-memory.md)
+- [A refused write left no mark on a file that another client had rewritten (open for an ended session)](loss-mark-of-rewritten-file.md)
+- [An append ended a loss mark](append-ends-loss-mark.md)
+- [A loss mark outlasts the rewrite of every lost byte (open)](loss-mark-outlasts-rewrite.md)

@@ -27,6 +27,7 @@ Wrong records beside a loop of `sync_file_range`, in QEMU guests, with 8 s per c
 | The same, first attempt | 4 of 168 | 1 of 168 | 0 of 168 |
 
 The first attempt missed that a reader's `getattr` or `open` raises the size too, while the zeroed page is still there. Such a raise now waits for the write. Linux 6.18 then had 0 of 714 in 50 s.
+Six workloads, also with `O_WRONLY` writers and records of 3 MB, had 0 of 1,925 on 7.2.12 and 0 of 2,052 on 7.3.11.
 
 | Option, not built | Why not |
 |---|---|
@@ -39,6 +40,13 @@ The first attempt missed that a reader's `getattr` or `open` raises the size too
 The earlier expected failure was skipped whenever the content was right, and so could not have announced a fix.
 
 **Cost.** From Linux 6.17, such a write needs two notifications, and a read of `/proc` if it has a zero. After a write-back of that page, the next store reads it again, which commits the buffered writes.
+That drop also discards a store beyond the old end of the file that precedes the write's reply.
+
+| Microseconds per record of 100 bytes, three runs at a load of 55 | Before, optimized build | After, `dev` build |
+|---|---|---|
+| `write` | 17, 16, 18 | 18, 12, 23 |
+| `write` and a read of it | 145, 156, 117 | 444, 368, 279 |
+| A store, `pwrite` and `fsync` | 1,865, 1,286, 912 | 3,268, 2,577, 3,289 |
 
 **Remains.** A request that arrives with zeros equals that of a program that writes zeros, so only the buffer can tell. It is unknown for AIO, io_uring, `splice`, a 32-bit program and a caller that the daemon cannot inspect.
 `KnownIssueWriteBackBeforeTheRequestKeepsAnAsynchronousWrite` is an expected failure.

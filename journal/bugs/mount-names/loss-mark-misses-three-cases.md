@@ -15,5 +15,5 @@ The model has the new rule and its omission. Both scripts of the tester pass.
 
 **Cost.** 24 more bytes of shared memory per file with a buffered write. A late mark refuses a successor's file that stays empty, or never gets its first byte.
 
-**Remains.** If the other client has also written to the emptied file, the mark is void. The servers cannot tell whether the lost write preceded that truncation, because only the writer's machine saw it.
+**Remains.** If the other client has also written to the emptied file, the mark of an [ended session](../mount-content/loss-mark-of-rewritten-file.md) is void. The servers cannot tell whether the lost write preceded that truncation, because only the writer's machine saw it.
 `KnownIssueWriterMarksAFileThatAnotherClientHasRewritten` is an expected failure.

@@ -96,8 +96,11 @@ void OpenInode::add_pending_mark(LostRange range, const FileAuthority& authority
 // After an error the mark stays pending, and a mount sends it again when the file is closed.
 Task<> OpenInode::store_loss_mark() {
   if (session_.has_ended()) co_return;
-  static_cast<void>(
-      co_await session_.get_lost_writes().get_pending_marks().store_mark(session_, inode_));
+  PendingMarks& marks = session_.get_lost_writes().get_pending_marks();
+  // The refused write follows every truncation so far, also those that the session has not seen.
+  if (const Result<Attributes> file = co_await session_.get_attributes(inode_))
+    marks.raise_change_counter(*file);
+  static_cast<void>(co_await marks.store_mark(session_, inode_));
 }
 
 void OpenInode::spawn_session_task(Task<> task) { session_.scope_.spawn_task(std::move(task)); }

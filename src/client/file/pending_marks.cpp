@@ -18,6 +18,16 @@ void PendingMarks::add_mark(Client& client, const Attributes& file, LostRange ra
       .first->second.add_range(pending.mark.range, file, authority);
 }
 
+void PendingMarks::raise_change_counter(const Attributes& file) {
+  const auto entry = marks_.find(file.inode);
+  if (entry == marks_.end()) return;
+  PendingMark& pending = entry->second;
+  pending.mark.change_counter = std::max(pending.mark.change_counter, file.change_counter);
+  if (const auto registration = registrations_.find(file.inode);
+      registration != registrations_.end())
+    registration->second.add_range(pending.mark.range, file, pending.authority);
+}
+
 Task<Status> PendingMarks::store_mark(Session& session, InodeId inode) {
   while (has_mark(inode)) {
     if (sending_inodes_.contains(inode)) {

@@ -22,6 +22,8 @@ class PendingMarks {
   // `file` has the newest attributes that the writer knew.
   void add_mark(Client& client, const Attributes& file, LostRange range,
                 const FileAuthority& authority);
+  // Keeps the truncations before `file` from making its pending mark void.
+  void raise_change_counter(const Attributes& file);
   void discard_mark(InodeId inode) {
     marks_.erase(inode);
     registrations_.erase(inode);

@@ -134,7 +134,9 @@ Task<Result<WriteResponse>> commit_write(ShardLeader& leader, CommitWriteRequest
           RETURN_IF_ERROR(request.uploaded_extents.empty()
                               ? store_data(request, range, view, editor)
                               : store_uploads(request.uploaded_extents, view, editor));
-          if (!range.is_empty()) row.lost_range.remove_range({range.begin, range.end});
+          // An append reaches the lost range only because that is missing.
+          if (write.offset && !range.is_empty())
+            row.lost_range.remove_range({range.begin, range.end});
           for (const Extent& extent : request.uploaded_extents)
             row.lost_range.remove_range({extent.offset, extent.get_end()});
           const ChangeContext context = leader.make_change_context();

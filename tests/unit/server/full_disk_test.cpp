@@ -125,6 +125,25 @@ TEST_F(FullDiskTest, FullClusterRefusesWithoutWaitingForTheNextReport) {
   EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 100);
 }
 
+TEST_F(FullDiskTest, RefusedWriteMarksAFileThatAnotherClientHasRewritten) {
+  start_cluster(make_options(3));
+  ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 100))));
+  const EntryName temporary{kRootInode, "temporary"};
+  const auto file = run_client(session_->create_file({}, temporary)).value();
+  const auto other_session = run_client(client::Session::create_session(client_->client)).value();
+  const auto other_file =
+      run_client(other_session->open_file({}, file->get_inode(),
+                                          {.access_mask = kAccessWrite, .truncates = true}))
+          .value();
+  ASSERT_TRUE(is_ok(run_client(other_file->commit_write(0, Bytes("header")))));
+  leave_little_space({0, 1, 2});
+  simulator_.run_for(5s);
+  EXPECT_TRUE(has_error(run_client(write_and_close_file(*file)), ErrorCode::kNoSpace));
+  EXPECT_TRUE(
+      has_error(run_client(other_session->rename_entry({}, temporary, {kRootInode, "frame"})),
+                ErrorCode::kIoError));
+}
+
 // A full cluster whose snapshot "before" has the small file "/frame".
 class FullClusterSnapshotTest : public FullDiskTest {
  protected:

@@ -108,6 +108,27 @@ class LossMarkTest : public ClusterTest {
     CO_ASSERT_OK(co_await store_mark(file->get_inode()));
   }
 
+  Task<> append_after_lost_header() {
+    CO_ASSERT_OK_AND_ASSIGN(const InodeId inode, co_await lose_write(temporary_, 100));
+    CO_ASSERT_OK_AND_ASSIGN(const auto file,
+                            co_await session_->open_file({}, inode, {.access_mask = kAccessWrite}));
+    CO_ASSERT_OK(co_await file->append_data(Bytes(std::string(5000, 'x'))));
+  }
+
+  // Both ranges are written again after their loss.
+  Task<> repeat_separate_lost_writes() {
+    CO_ASSERT_OK_AND_ASSIGN(const auto writer, co_await client::Session::create_session(
+                                                   client_->client, std::nullopt, losses_));
+    CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await writer->create_file({}, temporary_));
+    for (const uint64_t offset : {0, 4096})
+      CO_ASSERT_OK(co_await file->write_at(offset, Bytes(std::string(100, 'x'))));
+    writer->abandon_session();
+    EXPECT_TRUE(has_error(co_await file->close_file(), ErrorCode::kSessionExpired));
+    CO_ASSERT_OK(co_await store_mark(file->get_inode()));
+    for (const uint64_t offset : {0, 4096})
+      CO_ASSERT_OK(co_await write_range(file->get_inode(), offset, 100));
+  }
+
   void start_with_frame() {
     start_cluster(make_options(3));
     ASSERT_TRUE(is_ok(run_client(publish_file("/frame", 100))));
@@ -129,6 +150,20 @@ TEST_F(LossMarkTest, MarkEndsWhenItsWholeRangeIsWritten) {
   run_client(write_lost_range_again());
 }
 
+TEST_F(LossMarkTest, AppendEndsNoMark) {
+  start_with_frame();
+  run_client(append_after_lost_header());
+  EXPECT_TRUE(has_error(run_client(replace_frame(temporary_)), ErrorCode::kIoError));
+}
+
+// The mark also covers the bytes between them.
+TEST_F(LossMarkTest, KnownIssueMarkEndsWhenItsSeparateWritesAreRepeated) {
+  start_with_frame();
+  run_client(repeat_separate_lost_writes());
+  const Status status = run_client(replace_frame(temporary_));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ok(status)), "is_ok");
+}
+
 TEST_F(LossMarkTest, TruncationEndsAStoredMarkAndVoidsALateOne) {
   start_with_frame();
   run_client(repeat_task_with_truncation());
@@ -144,7 +179,7 @@ TEST_F(LossMarkTest, WriterMarksAFileAfterARemoteTruncation) {
   run_client(lose_write_after_change({.size = 0}));
 }
 
-// The mark has the change counter from before the truncation.
+// The mark of an ended session has the change counter from before the truncation.
 TEST_F(LossMarkTest, KnownIssueWriterMarksAFileThatAnotherClientHasRewritten) {
   start_with_frame();
   run_client(lose_write_behind_remote_header());
