@@ -118,4 +118,8 @@ The User-Mode Linux 6.1.176 of the tests does not wait for an outstanding reques
 
 Such a lock therefore still waits (`KnownIssueNonBlockingLockDoesNotWaitForAnotherRequest`).
 
+If the caller is killed during `TEST_STATEID`, Linux has no descriptor for the new `OPEN`. It sleeps for 1 s with its session drained, and never sends `CLOSE` for a state that the server has called invalid (`nfs_killed_locker_leaves_open.py`).
+The open lasts until that user opens and closes the file again, or the machine unmounts. Ending it at the test would let a removed file be reclaimed before the new `OPEN`, and would release the other locks of that open.
+A timeout for tested opens would work, but needs a stored time and an index. It was not built.
+
 **Remains.** A holder still reads the zeros outside its range (`zeros_beyond_range`), and stores them if it writes there or writes after its unlock. To prevent that, every lock on a growing file would need a refresh. A size that a writer without a lock sets while the machine holds the lock counts as known.
