@@ -39,6 +39,9 @@ Six workloads, also with `O_WRONLY` writers and records of 3 MB, had 0 of 1,925 
 **Tests.** The three tests of `MountWrittenPaddingTest` fail on Linux 6.18 without the fix. They also zero the page themselves, so they do not depend on the kernel's build.
 The earlier expected failure was skipped whenever the content was right, and so could not have announced a fix.
 
+**Regression**, found by another tester within minutes. For an append through `fcntl`, the buffer was read as if the call had begun at the daemon's size. A remote append and a `stat` can raise that after the kernel has chosen its offset.
+The buffer's first bytes then replaced real zeros, in 3 of 8,550 records. An append is now restored only if it has one request, whose offset is its start. `AppendKeepsItsZerosBesideARemoteAppend` failed before.
+
 **Cost.** From Linux 6.17, such a write needs two notifications, and a read of `/proc` if it has a zero. After a write-back of that page, the next store reads it again, which commits the buffered writes.
 That drop also discards a store beyond the old end of the file that precedes the write's reply.
 
@@ -48,5 +51,5 @@ That drop also discards a store beyond the old end of the file that precedes the
 | `write` and a read of it | 145, 156, 117 | 444, 368, 279 |
 | A store, `pwrite` and `fsync` | 1,865, 1,286, 912 | 3,268, 2,577, 3,289 |
 
-**Remains.** A request that arrives with zeros equals that of a program that writes zeros, so only the buffer can tell. It is unknown for AIO, io_uring, `splice`, a 32-bit program and a caller that the daemon cannot inspect.
+**Remains.** A request that arrives with zeros equals that of a program that writes zeros, so only the buffer can tell. It is unknown for AIO, io_uring, `splice`, a 32-bit program and a caller that the daemon cannot inspect. So is the start of a cached append of several requests.
 `KnownIssueWriteBackBeforeTheRequestKeepsAnAsynchronousWrite` is an expected failure.

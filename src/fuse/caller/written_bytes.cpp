@@ -48,12 +48,18 @@ std::optional<std::vector<iovec>> read_buffer_list(pid_t thread_id, const WriteS
 }
 
 std::optional<std::string> read_written_bytes(pid_t thread_id, const WriteSource& source,
-                                              InodeId inode, ByteSpan span) {
+                                              InodeId inode, ByteSpan request_span, ByteSpan span) {
   const DescriptorInfo info = read_descriptor_info(thread_id, source.descriptor);
   const std::optional<std::vector<iovec>> buffers = read_buffer_list(thread_id, source);
   if (info.inode != inode || !buffers) return std::nullopt;
-  const bool is_append = source.is_append.value_or((info.flags & O_APPEND) != 0);
-  uint64_t offset = is_append ? span.begin : source.offset.value_or(info.position);
+  uint64_t call_length = 0;
+  for (const iovec& buffer : *buffers) call_length += buffer.iov_len;
+  uint64_t offset = request_span.begin;
+  if (call_length != request_span.get_length()) {
+    // Only the kernel knows where an append has started.
+    if (source.is_append.value_or((info.flags & O_APPEND) != 0)) return std::nullopt;
+    offset = source.offset.value_or(info.position);
+  }
   std::vector<iovec> parts;
   for (const iovec& buffer : *buffers) {
     const ByteSpan part = span.compute_intersection({offset, offset + buffer.iov_len});

@@ -23,9 +23,10 @@ namespace reelfs::fuse {
                                                                  const WriteSource& source);
 
 // Returns the bytes that the call writes to `span` of the file `inode`, or nothing if they are
-// unknown. An append starts at the beginning of `span`.
+// unknown. `request_span` is that of the call's present request.
 [[nodiscard]] std::optional<std::string> read_written_bytes(pid_t thread_id,
                                                             const WriteSource& source,
-                                                            InodeId inode, ByteSpan span);
+                                                            InodeId inode, ByteSpan request_span,
+                                                            ByteSpan span);
 
 }  // namespace reelfs::fuse

@@ -66,8 +66,9 @@ Task<Bytes> restore_zeroed_bytes(Request& request, KernelNodeId id, uint64_t off
   const auto source = SystemCall(co_await read_system_call(thread_id)).find_write_source();
   if (!source) co_return data;
   const auto original = std::make_shared<std::optional<std::string>>();
-  const auto read_original = [original, thread_id, source, inode = request.get_inode(id), padding] {
-    *original = read_written_bytes(thread_id, *source, inode, padding);
+  const auto read_original = [original, thread_id, source, inode = request.get_inode(id),
+                              span = ByteSpan{offset, offset + data.size()}, padding] {
+    *original = read_written_bytes(thread_id, *source, inode, span, padding);
   };
   const Future<bool> completion =
       state.kernel.start_work(state.blocking_inspection_pool, read_original);

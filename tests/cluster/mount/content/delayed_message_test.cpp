@@ -278,6 +278,23 @@ TEST_F(MountWrittenPaddingTest, SecondWriteBackBeforeTheRequestKeepsTheBytesOfAW
   EXPECT_EQ(write_back_before_request(write_data), kPaddingLength + 1);
 }
 
+// The size rises after the kernel has chosen the offset, while it waits for the buffer.
+TEST_F(MountDelayedMessageTest, AppendKeepsItsZerosBesideARemoteAppend) {
+  ASSERT_TRUE(run_script("printf own >b/source; truncate -s 4096 b/source; printf old >b/log"));
+  const FileDescriptor log = open_file("a/log");
+  ASSERT_EQ(fcntl(log.get_value(), F_SETFL, O_APPEND), 0);
+  ASSERT_EQ(read_range_text(log, 0, 3), "old");
+  const SharedMapping buffer(open_file("a/source"), kMappedPageSize);
+  const auto completion = start_delayed_call(
+      kMappedPageSize, [&] { EXPECT_EQ(write(log.get_value(), buffer.get_data(), 9), 9); });
+  EXPECT_TRUE(run_script("printf new >>b/log"));
+  EXPECT_EQ(read_descriptor_size(log, AT_STATX_FORCE_SYNC), 6);
+  EXPECT_EQ(read_range_text(log, 0, 3), "old");
+  std::filesystem::remove(get_path("delayed"));
+  completion.wait();
+  EXPECT_EQ(read_file_text(open_file("b/log")), "oldnewown" + std::string(6, '\0'));
+}
+
 // The daemon cannot find the buffer of this call.
 TEST_F(MountWrittenPaddingTest, KnownIssueWriteBackBeforeTheRequestKeepsAnAsynchronousWrite) {
   if (!can_zero_padding()) GTEST_SKIP() << "a write-back zeroes no padding before Linux 6.17";
