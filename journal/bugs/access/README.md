@@ -44,6 +44,7 @@
 - [A mount changed the attributes of a file that had left its export](attributes-outside-export.md)
 - [Calls for a replaced name failed below an export](replaced-name-is-stale.md)
 - [An open FIFO lost its rights when it left the export](open-fifo-loses-rights.md)
+- [A worker of io_uring searched a private directory](ring-worker-capability.md)
 - [The exports inside a snapshot did not apply over NFS](exports-in-snapshots.md)
 - [`import` from an NFSv4 mount narrowed the group bits](import-narrows-the-mask.md)
 - [A leader with an old map can leave a link unrecorded during the upgrade](link-scan-misses-stale-leader.md)

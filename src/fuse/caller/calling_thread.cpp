@@ -67,16 +67,18 @@ uint64_t read_status_mask(pid_t thread_id, std::string_view line_prefix) {
 }
 
 // Returns nothing if the thread cannot be inspected.
-std::optional<bool> has_any_capability(pid_t thread_id, uint32_t mask) {
+std::optional<bool> has_any_capability(pid_t thread_id, uint32_t mask,
+                                       bool uses_permitted_set = false) {
   __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = thread_id};
   std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets = {};
   if (thread_id <= 0 || syscall(SYS_capget, &header, sets.data()) != 0) return std::nullopt;
-  return (sets[0].effective & mask) != 0;
+  return ((uses_permitted_set ? sets[0].permitted : sets[0].effective) & mask) != 0;
 }
 
-std::optional<bool> read_search_capability(pid_t thread_id) {
+std::optional<bool> read_search_capability(pid_t thread_id, bool uses_permitted_set = false) {
   return has_any_capability(thread_id,
-                            CAP_TO_MASK(CAP_DAC_OVERRIDE) | CAP_TO_MASK(CAP_DAC_READ_SEARCH));
+                            CAP_TO_MASK(CAP_DAC_OVERRIDE) | CAP_TO_MASK(CAP_DAC_READ_SEARCH),
+                            uses_permitted_set);
 }
 
 bool is_in_32_bit_call(pid_t thread_id, const std::string& description) {
@@ -194,6 +196,10 @@ bool is_waiting_for_page(pid_t thread_id) {
 bool has_search_capability(pid_t thread_id) { return read_search_capability(thread_id) == true; }
 
 bool lacks_search_capability(pid_t thread_id) { return read_search_capability(thread_id) == false; }
+
+bool may_gain_search_capability(pid_t thread_id) {
+  return read_search_capability(thread_id, /*uses_permitted_set=*/true) != false;
+}
 
 Task<std::string> read_system_call(pid_t thread_id) {
   for (int inspection_count = 0; inspection_count < kMaximumInspectionCount; ++inspection_count) {

@@ -28,6 +28,9 @@ namespace reelfs::fuse {
 [[nodiscard]] bool has_search_capability(pid_t thread_id);
 // True if the thread is known to have neither.
 [[nodiscard]] bool lacks_search_capability(pid_t thread_id);
+// False if the thread is known to have neither in its permitted set. A worker of io_uring shows its
+// own effective set, but runs each request with that of the submitter.
+[[nodiscard]] bool may_gain_search_capability(pid_t thread_id);
 
 // Returns the text of /proc/<thread_id>/syscall once the thread is blocked. Returns an empty string
 // if the thread cannot be inspected.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fuse/caller/calling_thread.h"
 #include "protocol/permissions.h"
 
 namespace reelfs::fuse {
@@ -26,7 +27,7 @@ bool has_kernel_verified_search(const Request& request, KernelNodeId directory,
     return false;
   return request.get_primary_credentials().user != kRootUser && request.is_caller_visible() &&
          !(request.get_session()->squashes_root() && names_squashed_group(permissions)) &&
-         request.lacks_search_capability();
+         !may_gain_search_capability(request.get_thread_id());
 }
 
 }  // namespace

@@ -24,6 +24,12 @@ bool may_override_search(const Request& request) {
   return is_privileged && !is_own_thread(request.get_thread_id());
 }
 
+bool may_be_privileged_worker(const Request& request, const SystemCall& call) {
+  return !call.is_decoded() && !is_root_request(request) &&
+         may_gain_search_capability(request.get_thread_id()) &&
+         !is_own_thread(request.get_thread_id());
+}
+
 bool has_thread_exited(pid_t thread_id) { return getpgid(thread_id) < 0 && errno == ESRCH; }
 
 bool has_live_thread(std::vector<pid_t>& thread_ids) {
@@ -49,7 +55,9 @@ Task<> uncache_names(Request& request, KernelNodeId id) {
 // Returns true if `call` must fail with EACCES.
 Task<Result<bool>> is_search_refused(Request& request, KernelNodeId id, const SystemCall& call,
                                      const Permissions& permissions) {
-  if (!is_private_directory(permissions) || !may_override_search(request)) co_return false;
+  if (!is_private_directory(permissions) ||
+      !(may_override_search(request) || may_be_privileged_worker(request, call)))
+    co_return false;
   CO_RETURN_IF_ERROR(co_await request.load_groups());
   Credentials credentials = request.read_credentials();
   if (request.get_session()->squashes_root()) squash_root(credentials);

@@ -1,9 +1,12 @@
 """The cache gives a squashed root, or a user with a capability, no access below a private directory."""
 import contextlib
 import ctypes
+import errno
 import functools
+import mmap
 import os
 import pathlib
+import struct
 import subprocess
 import sys
 import unittest
@@ -20,6 +23,8 @@ CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH = 1, 2
 IN_OPEN = 0x20
 AT_FDCWD, AT_EACCESS, AT_STATX_FORCE_SYNC = -100, 0x200, 0x2000
 STATX_BASIC_STATS = 0x7ff
+SYS_IO_URING_SETUP, SYS_IO_URING_ENTER = 425, 426
+IORING_OFF_SQES, IORING_OP_STATX, IORING_ENTER_GETEVENTS = 0x10000000, 21, 1
 INOTIFY_DESCRIPTOR = LIBC.inotify_init()
 # Each takes a directory that has the file `frame`, the link `latest` and the directory `cache`.
 PRIVATE_CALLS = {
@@ -62,14 +67,18 @@ def check_result(result):
         raise OSError(ctypes.get_errno(), "a call of libc has failed")
 
 
+def make_capability_effective(number):
+    header, sets = (ctypes.c_uint32 * 2)(CAPABILITY_VERSION, 0), (ctypes.c_uint32 * 6)()
+    assert LIBC.capget(header, sets) == 0
+    sets[0] = 1 << number
+    assert LIBC.capset(header, sets) == 0
+
+
 @contextlib.contextmanager
 def act_with_capability(number):
     """Makes the thread a user without any other right."""
     with act_as(USER + 10, GROUP + 10):
-        header, sets = (ctypes.c_uint32 * 2)(CAPABILITY_VERSION, 0), (ctypes.c_uint32 * 6)()
-        assert LIBC.capget(header, sets) == 0
-        sets[0] = 1 << number
-        assert LIBC.capset(header, sets) == 0
+        make_capability_effective(number)
         yield
 
 
@@ -112,6 +121,30 @@ def get_caller_errors(caller, call, path, directory=None):
     # A privileged thread can keep a directory uncached until it exits.
     with contextlib.chdir("."):
         return start_call(repeat_call).result(TIMEOUT_SECONDS)
+
+
+@contextlib.contextmanager
+def open_ring():
+    """Yields a function that returns the error name of a statx in an io_uring worker of this thread."""
+    parameters = ctypes.create_string_buffer(120)
+    descriptor = LIBC.syscall(SYS_IO_URING_SETUP, 1, parameters)
+    if descriptor < 0:
+        raise unittest.SkipTest("io_uring is disabled")
+    tail_offset, completion_head_offset, completions_offset = (
+        struct.unpack_from("I", parameters, offset)[0] for offset in (44, 80, 100))
+    with open(descriptor, "rb", 0), mmap.mmap(descriptor, 4096) as ring, \
+            mmap.mmap(descriptor, 64, offset=IORING_OFF_SQES) as submission:
+        def stat_path(path):
+            name, result = ctypes.create_string_buffer(bytes(path)), ctypes.create_string_buffer(256)
+            submission[:] = struct.pack("B3xiQQI36x", IORING_OP_STATX, AT_FDCWD, ctypes.addressof(result),
+                                        ctypes.addressof(name), STATX_BASIC_STATS)
+            count = struct.unpack_from("I", ring, tail_offset)[0]
+            struct.pack_into("I", ring, tail_offset, count + 1)
+            check_result(LIBC.syscall(SYS_IO_URING_ENTER, descriptor, 1, 1, IORING_ENTER_GETEVENTS, None, 0))
+            error_number = -struct.unpack_from("i", ring, completions_offset + count % 2 * 16 + 8)[0]
+            struct.pack_into("I", ring, completion_head_offset, count + 1)
+            return errno.errorcode.get(error_number)
+        yield stat_path
 
 
 class SquashedMountTest(CachedMountTest):
@@ -308,6 +341,22 @@ class PrivateWalkTest(SquashedMountTest):
                 os.stat(shot)
             with act_as(USER + 10, 0):
                 self.assertEqual(get_error_name(open_and_close, shot / "frame"), "EACCES")
+
+
+class RingWorkerTest(SquashedMountTest):
+    def test_worker_that_started_without_the_capability_is_refused(self):
+        shot = self.make_private_tree("show")
+        for _ in range(3):
+            self.wait_until_owner_finds_cached("show/shot/cache")
+            self.assertEqual(start_call(self.stat_with_late_capability, shot / "cache").result(TIMEOUT_SECONDS),
+                             "EACCES")
+
+    @staticmethod
+    def stat_with_late_capability(path):
+        with open_ring() as stat_path, act_as(USER + 10, GROUP + 10):
+            assert stat_path(pathlib.Path("/")) is None
+            make_capability_effective(CAP_DAC_READ_SEARCH)
+            return stat_path(path)
 
 
 class InheritedDirectoryTest(SquashedMountTest):
