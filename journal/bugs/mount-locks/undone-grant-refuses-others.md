@@ -20,6 +20,10 @@ That wait has no timeout, like any other call during an outage.
 **Tests.** `MountDelayedLockFileTest.GrantKeepsItsLockDuringASlowRefresh` and `MountUnavailableShardTest.LockCallWaitsForAnUnavailableFileWithoutTheLock` failed before the fix.
 `KillDuringASlowRefreshUndoesTheGrant` guards the end of the longer wait. Each passed 50 times.
 
+**A regression of that fix.** An independent tester (a model) found that the waiting grant kept the file's mutex, so another process's unlock or close took 40 s of a 40 s outage.
+After 2 s, the release of another owner now bypasses that mutex; the tester's script then measured 2.0 s. Releasing the mutex in every refresh was not built, because it would reorder ordinary calls.
+A shared waiter had also ignored `SIGKILL` if any owner had an exclusive range; now only a real downgrade does. `OtherOwnersReleaseTheirLocksDuringASlowRefresh` failed before, and passed 30 times.
+
 **Cost.** One more round trip for a lock request beside changed or unleased files of other shards. If an outage begins while a call waits for its lock, the call can then hold that for 2 minutes instead of 2 s.
 
 **Remains.** A grant is still undone after those 2 minutes, and after 2 s for a signal or a restart of the daemon. Other calls have then conflicted with a lock that no program had. None of them gets a conflicting lock.

@@ -1,10 +1,13 @@
 #include "client/file/inode_locks.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "client/file/open_inode.h"
 #include "client/session/session.h"
+#include "runtime/future.h"
 
 namespace reelfs::client {
 namespace {
@@ -16,6 +19,7 @@ constexpr Duration kPollDelayPerHolder = 500ms;
 constexpr int kHolderChangesWithoutDelay = 3;
 constexpr Duration kMaximumPollDelay = 4s;
 constexpr Duration kReleaseRetryInterval = 2s;
+constexpr Duration kReleaseBypassDelay = 2s;
 
 bool has_same_owner(const FileLock& left, const FileLock& right) {
   return left.family == right.family && left.owner == right.owner;
@@ -23,6 +27,10 @@ bool has_same_owner(const FileLock& left, const FileLock& right) {
 
 bool has_common_byte(const FileLock& left, const FileLock& right) {
   return left.first_byte <= right.last_byte && right.first_byte <= left.last_byte;
+}
+
+Task<> store_permit(Semaphore& mutex, Future<Semaphore::Permit> permit) {
+  permit.set_value(co_await mutex.acquire());
 }
 
 }  // namespace
@@ -75,8 +83,12 @@ InodeLocks::QueuedRequest* InodeLocks::find_oldest_request(const FileLock& lock)
 
 Task<Result<std::optional<FileLock>>> InodeLocks::set_lock(const OpenFile* file, FileLock lock,
                                                            LockGrantHandler on_grant) {
-  const Semaphore::Permit permit = co_await mutex_.acquire();
   const bool acquires = lock.type != LockType::kUnlock;
+  const auto is_own_range = [lock](const HeldRange& range) {
+    return has_same_owner(range.lock, lock);
+  };
+  const Semaphore::Permit permit =
+      co_await (acquires ? mutex_.acquire() : acquire_release_permit(is_own_range));
   const HeldRange change{.lock = lock, .file = file, .request_time = get_loop().get_time()};
   // Recorded first, because a request that is cancelled may still take effect.
   if (acquires) ranges_.emplace_back(change).is_pending = true;
@@ -85,7 +97,7 @@ Task<Result<std::optional<FileLock>>> InodeLocks::set_lock(const OpenFile* file,
   Status status;
   if (is_applied && acquires) {
     inode_.invalidate_content();
-    if (on_grant) status = co_await on_grant();
+    if (on_grant) status = co_await run_grant_handler(lock, on_grant);
     // The end of the session has not counted this range as lost.
     if (status) status = inode_.get_session().check_not_ended();
   }
@@ -96,6 +108,32 @@ Task<Result<std::optional<FileLock>>> InodeLocks::set_lock(const OpenFile* file,
   }
   if (is_applied) apply_change(change);
   co_return conflict;
+}
+
+Task<Status> InodeLocks::run_grant_handler(FileLock lock, const LockGrantHandler& on_grant) {
+  handled_grant_ = lock;
+  absl::Cleanup end_bypass = [this] { handled_grant_.reset(); };
+  const Status status = co_await on_grant();
+  std::move(end_bypass).Invoke();
+  // Waits for a release that has bypassed mutex_.
+  const Semaphore::Permit permit = co_await bypass_mutex_.acquire();
+  co_return status;
+}
+
+Task<Semaphore::Permit> InodeLocks::acquire_release_permit(RangePredicate is_released) {
+  const auto is_shared_with_grant = [&](const HeldRange& range) {
+    return has_same_owner(range.lock, *handled_grant_) &&
+           (range.is_abandoned || is_released(range));
+  };
+  const Future<Semaphore::Permit> permit;
+  TaskScope scope;
+  scope.spawn_task(store_permit(mutex_, permit));
+  while (!co_await permit.wait_for(kReleaseBypassDelay)) {
+    if (!handled_grant_) continue;
+    Semaphore::Permit bypass = co_await bypass_mutex_.acquire();
+    if (handled_grant_ && std::ranges::none_of(ranges_, is_shared_with_grant)) co_return bypass;
+  }
+  co_return permit.take_ready_value();
 }
 
 Task<Result<std::optional<FileLock>>> InodeLocks::test_lock(FileLock lock, Duration wait_timeout) {
@@ -143,6 +181,13 @@ bool InodeLocks::has_granted_locks() const {
   return !std::ranges::all_of(ranges_, &HeldRange::is_pending);
 }
 
+bool InodeLocks::is_downgrade(const FileLock& lock) const {
+  return lock.type == LockType::kShared &&
+         std::ranges::any_of(list_replaced_ranges(lock), [](const HeldRange& range) {
+           return range.lock.type == LockType::kExclusive;
+         });
+}
+
 std::vector<FileLock> InodeLocks::list_locks(const OpenFile* file) const {
   std::vector<FileLock> locks;
   for (const HeldRange& range : ranges_) {
@@ -163,7 +208,7 @@ std::vector<uint64_t> InodeLocks::list_boundaries() const {
 
 Task<Status> InodeLocks::release_ranges(RangePredicate is_released) {
   if (std::ranges::none_of(ranges_, is_released)) co_return Status();
-  const Semaphore::Permit permit = co_await mutex_.acquire();
+  const Semaphore::Permit permit = co_await acquire_release_permit(is_released);
   for (HeldRange& range : ranges_) range.is_abandoned |= is_released(range);
   co_return co_await release_abandoned_ranges();
 }

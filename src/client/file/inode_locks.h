@@ -16,8 +16,8 @@ class Interruption;
 class OpenFile;
 class OpenInode;
 
-// Runs after a lock is granted and before the next change of the inode's locks. Its error undoes
-// the request.
+// Runs after a lock is granted and before the next change of the inode's locks. If it is slow, the
+// releases of other owners can precede its end. Its error undoes the request.
 using LockGrantHandler = std::function<Task<Status>()>;
 
 // One session's lock requests for one inode. Changes run one at a time, in the order of the calls,
@@ -76,6 +76,8 @@ class InodeLocks {
   [[nodiscard]] bool has_locks_of(const OpenFile* file) const;
   // True if a lock has been granted to a caller, and the shard has not confirmed its release.
   [[nodiscard]] bool has_granted_locks() const;
+  // True if the shared `lock` covers an exclusive range of its owner.
+  [[nodiscard]] bool is_downgrade(const FileLock& lock) const;
   // Omits the ranges that are being requested or released, and those of other files.
   [[nodiscard]] std::vector<FileLock> list_locks(const OpenFile* file) const;
   // Returns the offsets at which an exclusive lock begins, and those that follow its last byte.
@@ -103,9 +105,13 @@ class InodeLocks {
   [[nodiscard]] QueuedRequest* find_oldest_request(const FileLock& lock);
   // Returns the parts of its owner's ranges that `lock` covers.
   [[nodiscard]] std::vector<HeldRange> list_replaced_ranges(const FileLock& lock) const;
+  Task<Status> run_grant_handler(FileLock lock, const LockGrantHandler& on_grant);
+  // Returns a permit of mutex_, or of bypass_mutex_ beside a slow LockGrantHandler whose owner has
+  // no range that the release can change.
+  Task<Semaphore::Permit> acquire_release_permit(RangePredicate is_released);
   Task<Status> release_ranges(RangePredicate is_released);
   static Task<> repeat_release(std::shared_ptr<OpenInode> inode);
-  // These require the mutex.
+  // These require one of those permits.
   Task<Status> release_abandoned_ranges();
   Task<> undo_grant(const OpenFile* file, FileLock lock);
   Task<Result<std::optional<FileLock>>> send_change(FileLock lock);
@@ -119,6 +125,9 @@ class InodeLocks {
   boost::intrusive::list<QueuedRequest> queue_;
   bool is_repeating_release_ = false;
   Semaphore mutex_{1};
+  // The lock whose LockGrantHandler is running. Its request has mutex_, and sends nothing.
+  std::optional<FileLock> handled_grant_;
+  Semaphore bypass_mutex_{1};
 };
 
 }  // namespace reelfs::client

@@ -215,6 +215,10 @@ Task<Result<std::optional<FileLock>>> OpenFile::test_lock(FileLock lock) {
   return inode_->get_locks().test_lock(lock);
 }
 
+bool OpenFile::is_downgrade(const FileLock& lock) const {
+  return inode_->get_locks().is_downgrade(lock);
+}
+
 bool OpenFile::has_locks() const { return inode_->get_locks().has_locks_of(this); }
 
 std::vector<FileLock> OpenFile::list_locks() const { return inode_->get_locks().list_locks(this); }

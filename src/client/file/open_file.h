@@ -126,6 +126,8 @@ class OpenFile {
                              LockGrantHandler on_grant = {});
   // F_GETLK.
   Task<Result<std::optional<FileLock>>> test_lock(FileLock lock);
+  // True if the shared `lock` covers an exclusive range of its owner.
+  [[nodiscard]] bool is_downgrade(const FileLock& lock) const;
   // These three cover the ranges that were last locked through this file.
   [[nodiscard]] bool has_locks() const;
   [[nodiscard]] std::vector<FileLock> list_locks() const;

@@ -99,11 +99,10 @@ Task<Status> try_change_lock(Request& request, KernelNodeId node, const SessionF
     CO_RETURN_IF_ERROR(
         co_await request.get_state().file_synchronizer.wait_for_other_shards(node, interruption));
   }
-  // Another owner can prevent the undoing of a downgrade.
-  const bool may_downgrade =
-      call.lock.type == LockType::kShared && !open.file->list_lock_boundaries().empty();
   const auto on_grant = [&] {
-    return complete_grant(request, call, open, may_downgrade ? nullptr : &interruption);
+    // Another owner can prevent the undoing of a downgrade.
+    const bool is_downgrade = open.file->is_downgrade(call.lock);
+    return complete_grant(request, call, open, is_downgrade ? nullptr : &interruption);
   };
   if (call.waits) co_return co_await open.file->wait_for_lock(call.lock, &interruption, on_grant);
   CO_ASSIGN_OR_RETURN(const auto conflict, co_await open.file->set_lock(call.lock, on_grant));

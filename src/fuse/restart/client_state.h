@@ -72,7 +72,8 @@ void InodeLocks::HeldRange::transfer_state(auto& archive) {
 }
 
 void InodeLocks::transfer_state(auto& archive) {
-  REELFS_TRANSFER_MEMBERS(archive, (ranges_), inode_, queue_, is_repeating_release_, mutex_);
+  REELFS_TRANSFER_MEMBERS(archive, (ranges_), inode_, queue_, is_repeating_release_, mutex_,
+                          handled_grant_, bypass_mutex_);
 }
 
 void InodeLocks::transfer_ranges_of(auto& archive, const OpenFile* file) {

@@ -353,6 +353,30 @@ TEST_F(MountDelayedLockFileTest, GrantKeepsItsLockDuringASlowRefresh) {
   EXPECT_EQ(read_file_text(file), "new");
 }
 
+TEST_F(MountDelayedLockFileTest, OtherOwnersReleaseTheirLocksDuringASlowRefresh) {
+  const FileDescriptor file = open_file("a/data", O_RDONLY);
+  const FileDescriptor lock_file = open_file("a/lock");
+  const FileDescriptor unlocked_file = open_file("a/lock");
+  FileDescriptor closed_file = open_file("a/lock");
+  const FileDescriptor remote_file = open_file("b/lock");
+  ASSERT_EQ(lock_range(unlocked_file, F_OFD_SETLK, F_WRLCK, 1, 1), 0);
+  ASSERT_EQ(lock_range(closed_file, F_SETLK, F_WRLCK, 2, 1), 0);
+  ASSERT_EQ(read_file_text(file), "old");
+  ASSERT_TRUE(run_script("printf new 1<>b/data"));
+  delay_next_reply(sizeof(fuse_notify_inval_inode_out));
+  std::jthread locker([&] { EXPECT_EQ(lock_range(lock_file, F_OFD_SETLK, F_WRLCK, 0, 1), 0); });
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("delayed")); }));
+  std::jthread unlocker([&] { EXPECT_EQ(lock_range(unlocked_file, F_OFD_SETLK, F_UNLCK), 0); });
+  std::jthread closer([&] { closed_file = FileDescriptor(); });
+  EXPECT_TRUE(wait_until([&] { return lock_range(remote_file, F_OFD_SETLK, F_WRLCK, 1, 2) == 0; }));
+  EXPECT_EQ(lock_range(remote_file, F_OFD_SETLK, F_WRLCK, 0, 1), EAGAIN);
+  std::filesystem::remove(get_path("delayed"));
+  locker.join();
+  EXPECT_EQ(lock_range(remote_file, F_OFD_SETLK, F_WRLCK, 0, 1), EAGAIN);
+  EXPECT_EQ(lock_range(lock_file, F_OFD_SETLK, F_UNLCK), 0);
+  EXPECT_EQ(lock_range(remote_file, F_OFD_SETLK, F_WRLCK, 0, 1), 0);
+}
+
 TEST_F(MountDelayedLockFileTest, KillDuringASlowRefreshUndoesTheGrant) {
   const FileDescriptor file = open_file("a/data", O_RDONLY);
   ASSERT_EQ(read_file_text(file), "old");
