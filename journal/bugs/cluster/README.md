@@ -71,3 +71,6 @@
 - [A large partition does not split below 4 GiB of free space (open)](large-partition-needs-free-space.md)
 - [`status` did not say why the drain of a node waited for ever](node-drain-hides-unreadable-range.md)
 - [A lost machine could not be replaced without a spare node](lost-machine-has-no-files.md)
+- [Hedged calls tripled the load of a saturated lane (open)](hedges-multiply-a-saturated-lane.md)
+- [Mounts stayed on a node that lacked half of its CPU time (open)](mounts-stay-on-a-slow-gateway.md)
+- [Sustained creates in one directory slow down (partly fixed)](sustained-creates-slow-down.md)
