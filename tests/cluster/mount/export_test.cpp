@@ -469,6 +469,20 @@ TEST_F(MountExportTest, OpenFifoKeepsItsRightsOutsideTheExport) {
   EXPECT_TRUE(run_script("test $(stat -c %a:%u:%g a/fifo) = 600:4001:4002"));
 }
 
+TEST_F(MountExportTest, KnownIssueOpenFifoOfAnUninspectableCallerKeepsItsRights) {
+  ASSERT_TRUE(mount_export("--read-write --no-root-squash"));
+  ASSERT_TRUE(run_script(R"sh(
+    mkfifo a/show/fifo
+    umount show
+    setpriv --bounding-set -sys_ptrace reelfs mount --config worker/client.toml show
+  )sh"));
+  const FileDescriptor fifo = open_file("show/fifo", O_RDWR);
+  ASSERT_EQ(fchmod(fifo.get_value(), 0640), 0);
+  ASSERT_TRUE(run_script("mv a/show/fifo a/fifo"));
+  const int error_number = get_error_number(fchmod(fifo.get_value(), 0600));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0), "error_number");
+}
+
 TEST_F(MountExportTest, ClosedFifoHasNoRightsOutsideTheExport) {
   ASSERT_TRUE(mount_export("--read-write --no-root-squash"));
   ASSERT_TRUE(run_script("mkfifo a/show/fifo"));

@@ -85,6 +85,14 @@ TEST_F(MountKnownIssueTest, RemotelyRemovedFileIsOpenedThroughAPathDescriptor) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_script("cat " + path)), "Stale file handle");
 }
 
+TEST_F(MountKnownIssueTest, RemovedFileWithASecondNameIsOpenedThroughAPathDescriptor) {
+  ASSERT_TRUE(run_script("touch a/frame; ln a/frame a/copy"));
+  const FileDescriptor file = open_file("a/frame", O_PATH);
+  const std::string path = fmt::format("/proc/{}/fd/{}", getpid(), file.get_value());
+  ASSERT_TRUE(run_script("rm a/{frame,copy}; while getfattr -d " + path + "; do sleep 0.2; done"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_script("cat " + path)), "Stale file handle");
+}
+
 TEST_F(MountKnownIssueTest, MountFollowsADirectoryWhoseOldNameIsReusedAtOnce) {
   ASSERT_TRUE(run_script("mkdir -p b/{shot/cache,other}; mount -t tmpfs tmpfs a/shot/cache"));
   ASSERT_EQ(renameat2(AT_FDCWD, get_path("b/shot").c_str(), AT_FDCWD, get_path("b/other").c_str(),
