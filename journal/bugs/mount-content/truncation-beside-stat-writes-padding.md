@@ -13,4 +13,14 @@ A second version counter, as the tester proposed, would not cover a real shrink 
 
 **Cost.** One retrieval for such a truncation.
 
-**Remains**, by reading. The kernel's size stays unknown if another client has shrunk the file to an earlier page, and then extended it beyond that size, before the truncation.
+## A shrink to an earlier page
+
+**Found by** reading. The retrieval showed nothing if another client had shrunk the file to an earlier page, and then extended it again.
+
+**Fix.** If the file can have dirty pages, the daemon then reads the kernel's size through its own mount point, with `AT_STATX_DONT_SYNC`.
+
+**Test.** `TruncationAfterARemoteShrinkAndRegrowthWritesNoPaddingBack` failed without the fix on Linux 6.1, and so also runs in the guest. The development machine's 7.3 passed it before.
+
+**Cost.** Such a truncation opens the file by its handle, and can wait for the root's shard.
+
+**Remains**, by reading, for a daemon without `CAP_DAC_READ_SEARCH` or with a detached mount point. Its other way to the file is a lookup, which can wait for the root's lock, whose holder can wait for this file's.

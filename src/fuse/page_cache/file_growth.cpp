@@ -4,6 +4,7 @@
 #include "fuse/page_cache/stale_pages.h"
 #include "fuse/page_cache/write_back.h"
 #include "fuse/page_cache/written_padding.h"
+#include "fuse/relocation/mount_walk.h"
 
 namespace reelfs::fuse {
 namespace {
@@ -86,6 +87,19 @@ Task<> raise_size_for_reply(MountState& state, KernelNodeId id, uint64_t size) {
   if (!file_size->get_unapplied_reply()) file_size->raise_size(file_size->limit_size(size));
 }
 
+// Returns nothing if the daemon cannot open the node without a lookup.
+Task<std::optional<uint64_t>> read_size_through_mount(MountState& state, KernelNodeId id) {
+  const OwnMount mount{state.options.mount_point, state.device, state.node_generation};
+  const auto size = std::make_shared<std::optional<uint64_t>>();
+  const auto read_size = [mount, id, size] {
+    const FileDescriptor file = open_own_node(mount, id);
+    if (file.is_open()) *size = find_cached_size(format_descriptor_path(file));
+    return 0;
+  };
+  co_await state.kernel.call_own_mount(read_size);
+  co_return *size;
+}
+
 // Returns the kernel's size during a truncation, or nothing if that is unknown. After a shrink of
 // the file, a retrieval shows it if it is still inside the same cached page.
 Task<std::optional<uint64_t>> read_kernel_size(MountState& state, KernelNodeId id) {
@@ -94,8 +108,10 @@ Task<std::optional<uint64_t>> read_kernel_size(MountState& state, KernelNodeId i
   const uint64_t page_offset = round_down_to_page(file_size.get_size());
   const Result<std::string> content =
       co_await state.kernel.retrieve_pages(id, page_offset, get_page_size());
-  if (!content || content->empty() || content->size() == get_page_size()) co_return std::nullopt;
-  co_return page_offset + content->size();
+  if (content && !content->empty() && content->size() < get_page_size())
+    co_return page_offset + content->size();
+  if (!may_have_dirty_pages(state, id)) co_return std::nullopt;
+  co_return co_await read_size_through_mount(state, id);
 }
 
 }  // namespace

@@ -191,6 +191,22 @@ TEST_F(MountDelayedMessageTest, TruncationBesideAStatWritesNoPaddingBack) {
   EXPECT_EQ(read_file_text(open_file("b/file")), "ownnew");
 }
 
+// The daemon has seen the smaller size, and the kernel has not.
+TEST_F(MountDelayedMessageTest, TruncationAfterARemoteShrinkAndRegrowthWritesNoPaddingBack) {
+  ASSERT_EQ(ftruncate(local_.get_value(), kTailOffset + 3), 0);
+  const SharedMapping mapping(local_, kTailOffset + 3);
+  mapping.store_text(kTailOffset, "own");
+  ASSERT_EQ(ftruncate(remote_.get_value(), 3), 0);
+  const auto completion = start_delayed_call(
+      sizeof(fuse_attr_out), [&] { read_descriptor_size(local_, AT_STATX_FORCE_SYNC); });
+  EXPECT_TRUE(write_file_text(remote_, "new and longer", kTailOffset + 3));
+  EXPECT_EQ(ftruncate(local_.get_value(), kTailOffset + 6), 0);
+  std::filesystem::remove(get_path("delayed"));
+  completion.wait();
+  ASSERT_EQ(fsync(local_.get_value()), 0);
+  EXPECT_EQ(read_range_text(open_file("b/file"), kTailOffset + 3, 3), "new");
+}
+
 // Some builds of Linux omit the zeroing of a write-back during a write, so these tests also do it.
 class MountWrittenPaddingTest : public MountDelayedMessageTest {
  protected:

@@ -197,10 +197,12 @@ TEST_F(MountOlderKernelTest, OpenFilesOfAMountWorkOnAnOlderKernel) {
 }
 
 TEST_F(MountOlderKernelTest, WriteBacksWorkOnAnOlderKernel) {
-  run_guest_tests({"MountMappingTest.WriteBackKeepsTheRecordThatAnotherMountHasLocked",
-                   "MountMappingTest.KnownIssueWriteBackWithoutALockKeepsTheBytesOfAnotherMount",
-                   "MountMappingTest.WriteBackKeepsAWriteThatBypassedItsPage",
-                   "MountMappingTest.WriteBackDoesNotUndoATruncatingOpen"});
+  run_guest_tests(
+      {"MountMappingTest.WriteBackKeepsTheRecordThatAnotherMountHasLocked",
+       "MountMappingTest.KnownIssueWriteBackWithoutALockKeepsTheBytesOfAnotherMount",
+       "MountMappingTest.WriteBackKeepsAWriteThatBypassedItsPage",
+       "MountMappingTest.WriteBackDoesNotUndoATruncatingOpen",
+       "MountDelayedMessageTest.TruncationAfterARemoteShrinkAndRegrowthWritesNoPaddingBack"});
 }
 
 TEST_F(MountOlderKernelTest, MappingsWorkOnAnOlderKernel) {
