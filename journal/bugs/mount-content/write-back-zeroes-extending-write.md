@@ -40,10 +40,12 @@ Six workloads, also with `O_WRONLY` writers and records of 3 MB, had 0 of 1,925 
 The earlier expected failure was skipped whenever the content was right, and so could not have announced a fix.
 
 **Regression**, found by another tester within minutes. For an append through `fcntl`, the buffer was read as if the call had begun at the daemon's size. A remote append and a `stat` can raise that after the kernel has chosen its offset.
-The buffer's first bytes then replaced real zeros, in 3 of 8,550 records. An append is now restored only if it has one request, whose offset is its start. `AppendKeepsItsZerosBesideARemoteAppend` failed before.
+The buffer's first bytes then replaced real zeros, in 3 of 8,550 records. `AppendKeepsItsZerosBesideARemoteAppend` failed before.
+No offset is inferred now: the call must have one request or an explicit offset, every other byte of the request must equal the buffer, and the page must have had a write-back. A file without a mapping therefore gets only the kernel's bytes.
 
 **Cost.** From Linux 6.17, such a write needs two notifications, and a read of `/proc` if it has a zero. After a write-back of that page, the next store reads it again, which commits the buffered writes.
-That drop also discards a store beyond the old end of the file that precedes the write's reply.
+A write whose buffer is a mapping of that page waits 5 s if the page is dropped before the daemon has read the buffer, in 3 of 65 writes of a tester beside `fadvise`.
+The daemon's drop also discards a store beyond the old end of the file that precedes the write's reply.
 
 | Microseconds per record of 100 bytes, three runs at a load of 55 | Before, optimized build | After, `dev` build |
 |---|---|---|
@@ -51,5 +53,5 @@ That drop also discards a store beyond the old end of the file that precedes the
 | `write` and a read of it | 145, 156, 117 | 444, 368, 279 |
 | A store, `pwrite` and `fsync` | 1,865, 1,286, 912 | 3,268, 2,577, 3,289 |
 
-**Remains.** A request that arrives with zeros equals that of a program that writes zeros, so only the buffer can tell. It is unknown for AIO, io_uring, `splice`, a 32-bit program and a caller that the daemon cannot inspect. So is the start of a cached append of several requests.
+**Remains.** A request that arrives with zeros equals that of a program that writes zeros, so only the buffer can tell. It is unknown for AIO, io_uring, `splice`, a 32-bit program and a caller that the daemon cannot inspect. So is the start of a `write` or an append of several requests, as beyond 1 MiB.
 `KnownIssueWriteBackBeforeTheRequestKeepsAnAsynchronousWrite` is an expected failure.

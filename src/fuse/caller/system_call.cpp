@@ -92,12 +92,10 @@ std::optional<WriteSource> SystemCall::find_write_source() const {
   const bool is_vector = is_one_of(number_, {SYS_writev, SYS_pwritev, SYS_pwritev2});
   if (!is_vector && !is_one_of(number_, {SYS_write, SYS_pwrite64})) return std::nullopt;
   const Registers registers = parse_registers(description_.c_str());
-  WriteSource source{registers.arguments[1], registers.arguments[2], is_vector,
-                     static_cast<int>(registers.arguments[0])};
-  if (!is_one_of(number_, {SYS_write, SYS_writev}) && registers.arguments[3] != UINT64_MAX)
+  WriteSource source{registers.arguments[1], registers.arguments[2], is_vector};
+  if (!is_one_of(number_, {SYS_write, SYS_writev}) && registers.arguments[3] != UINT64_MAX &&
+      (flags_ & RWF_APPEND) == 0)
     source.offset = registers.arguments[3];
-  if ((flags_ & RWF_APPEND) != 0 || overrides_append_flag())
-    source.is_append = !overrides_append_flag();
   return source;
 }
 

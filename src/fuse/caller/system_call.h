@@ -12,10 +12,8 @@ struct WriteSource {
   uint64_t address = 0;
   uint64_t count = 0;
   bool is_vector = false;
-  int descriptor = -1;
-  // These two are empty if the descriptor decides.
+  // That of a pwrite or a pwritev, which O_APPEND overrides.
   std::optional<uint64_t> offset;
-  std::optional<bool> is_append;
 };
 
 // The system call in which a thread waits for the mount. Every predicate but may_open_file,

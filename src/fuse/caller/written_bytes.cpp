@@ -1,35 +1,10 @@
 #include "fuse/caller/written_bytes.h"
 
-#include <fcntl.h>
-#include <fmt/format.h>
-
 #include <bit>
 #include <climits>
-#include <fstream>
 #include <utility>
 
 namespace reelfs::fuse {
-namespace {
-
-struct DescriptorInfo {
-  // The kernel advances it only at the end of a call.
-  uint64_t position = 0;
-  int flags = 0;
-  InodeId inode;
-};
-
-DescriptorInfo read_descriptor_info(pid_t thread_id, int descriptor) {
-  std::ifstream file(fmt::format("/proc/{0}/task/{0}/fdinfo/{1}", thread_id, descriptor));
-  DescriptorInfo info;
-  for (std::string name; file >> name;) {
-    if (name == "pos:") file >> std::dec >> info.position;
-    if (name == "flags:") file >> std::oct >> info.flags;
-    if (name == "ino:") file >> std::dec >> info.inode.value;
-  }
-  return info;
-}
-
-}  // namespace
 
 bool try_read_memory(pid_t thread_id, const std::vector<iovec>& sources, iovec destination) {
   return std::cmp_equal(
@@ -48,18 +23,15 @@ std::optional<std::vector<iovec>> read_buffer_list(pid_t thread_id, const WriteS
 }
 
 std::optional<std::string> read_written_bytes(pid_t thread_id, const WriteSource& source,
-                                              InodeId inode, ByteSpan request_span, ByteSpan span) {
-  const DescriptorInfo info = read_descriptor_info(thread_id, source.descriptor);
+                                              ByteSpan span) {
   const std::optional<std::vector<iovec>> buffers = read_buffer_list(thread_id, source);
-  if (info.inode != inode || !buffers) return std::nullopt;
+  if (!buffers) return std::nullopt;
   uint64_t call_length = 0;
   for (const iovec& buffer : *buffers) call_length += buffer.iov_len;
-  uint64_t offset = request_span.begin;
-  if (call_length != request_span.get_length()) {
-    // Only the kernel knows where an append has started.
-    if (source.is_append.value_or((info.flags & O_APPEND) != 0)) return std::nullopt;
-    offset = source.offset.value_or(info.position);
-  }
+  const std::optional<uint64_t> call_offset =
+      call_length == span.get_length() ? span.begin : source.offset;
+  if (!call_offset) return std::nullopt;
+  uint64_t offset = *call_offset;
   std::vector<iovec> parts;
   for (const iovec& buffer : *buffers) {
     const ByteSpan part = span.compute_intersection({offset, offset + buffer.iov_len});

@@ -8,7 +8,6 @@
 #include <string>
 #include <vector>
 
-#include "base/ids.h"
 #include "fuse/caller/system_call.h"
 #include "fuse/page_cache/byte_span.h"
 
@@ -22,11 +21,10 @@ namespace reelfs::fuse {
 [[nodiscard]] std::optional<std::vector<iovec>> read_buffer_list(pid_t thread_id,
                                                                  const WriteSource& source);
 
-// Returns the bytes that the call writes to `span` of the file `inode`, or nothing if they are
-// unknown. `request_span` is that of the call's present request.
+// Returns the bytes of the call that belong to the request for `span`. Returns nothing if they are
+// unreadable, or if the call has several requests and no offset.
 [[nodiscard]] std::optional<std::string> read_written_bytes(pid_t thread_id,
                                                             const WriteSource& source,
-                                                            InodeId inode, ByteSpan request_span,
                                                             ByteSpan span);
 
 }  // namespace reelfs::fuse

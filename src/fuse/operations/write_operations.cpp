@@ -145,7 +145,8 @@ Task<Status> serve_write(Request& request, KernelNodeId id, KernelWrite write) {
     node.page_cache.mark_populated(write.get_span());
     request.get_state().file_synchronizer.get_writable_cache().record_pages(id);
     node.page_cache.get_baselines().record_content(write.get_span(), write.data.get_view());
-    write.data = co_await restore_zeroed_bytes(request, id, write.offset, std::move(write.data));
+    write.data = co_await restore_zeroed_bytes(request, id, write.offset, std::move(write.data),
+                                               (write.flags & O_APPEND) != 0);
   }
   if ((write.flags & O_APPEND) != 0) {
     write.call = SystemCall(co_await read_system_call(request.get_thread_id()));

@@ -12,6 +12,8 @@ namespace {
 
 // Ends a wait that depends on the reply, as for a buffer that is a mapping of the written page.
 constexpr Duration kPaddingWaitTimeout = 5s;
+constexpr Duration kWriteBackArrivalTimeout = 1s;
+constexpr Duration kWriteBackPollInterval = 1ms;
 
 bool does_write_back_zero_padding() {
   static const bool kZeroesPadding = !is_kernel_older_than("6.17");
@@ -26,6 +28,24 @@ ByteSpan find_endangered_padding(MountState& state, KernelNodeId id) {
                  has_read_write_handle(state, id)
              ? padding
              : ByteSpan();
+}
+
+bool differs_only_by_zeros(std::string_view data, std::string_view original, ByteSpan indexes) {
+  for (size_t index = 0; index < data.size(); ++index) {
+    const bool may_be_zeroed = data[index] == '\0' && index >= indexes.begin && index < indexes.end;
+    if (data[index] != original[index] && !may_be_zeroed) return false;
+  }
+  return true;
+}
+
+// A write-back sends its request after it has zeroed the page. Without one, another thread has
+// changed the caller's buffer.
+Task<bool> wait_for_write_back(MountState& state, KernelNodeId id, uint64_t offset) {
+  const LastPageState& last_page = state.nodes.get_node(id).page_cache.get_last_page();
+  const TimePoint deadline = get_loop().get_time() + kWriteBackArrivalTimeout;
+  while (!last_page.has_write_back(offset) && get_loop().get_time() < deadline)
+    co_await sleep_for(kWriteBackPollInterval);
+  co_return last_page.has_write_back(offset);
 }
 
 std::shared_ptr<Notification> start_last_page_drop(MountState& state, KernelNodeId id,
@@ -55,31 +75,31 @@ void record_written_padding(Request& request, KernelNodeId id, ByteSpan span, bo
   }
 }
 
-Task<Bytes> restore_zeroed_bytes(Request& request, KernelNodeId id, uint64_t offset, Bytes data) {
+Task<Bytes> restore_zeroed_bytes(Request& request, KernelNodeId id, uint64_t offset, Bytes data,
+                                 bool is_append) {
   MountState& state = request.get_state();
   const ByteSpan padding = find_endangered_padding(state, id);
   if (padding.is_empty() || padding.begin < offset) co_return data;
-  const std::string_view received =
-      data.get_view().substr(padding.begin - offset, padding.get_length());
-  if (received.find('\0') == std::string_view::npos) co_return data;
+  const ByteSpan indexes{padding.begin - offset, padding.end - offset};
+  if (data.get_view().find('\0', indexes.begin) >= indexes.end) co_return data;
   const pid_t thread_id = request.get_thread_id();
-  const auto source = SystemCall(co_await read_system_call(thread_id)).find_write_source();
+  auto source = SystemCall(co_await read_system_call(thread_id)).find_write_source();
   if (!source) co_return data;
+  if (is_append) source->offset.reset();
   const auto original = std::make_shared<std::optional<std::string>>();
-  const auto read_original = [original, thread_id, source, inode = request.get_inode(id),
-                              span = ByteSpan{offset, offset + data.size()}, padding] {
-    *original = read_written_bytes(thread_id, *source, inode, span, padding);
+  const ByteSpan span{offset, offset + data.size()};
+  const auto read_original = [original, thread_id, source, span] {
+    *original = read_written_bytes(thread_id, *source, span);
   };
   const Future<bool> completion =
       state.kernel.start_work(state.blocking_inspection_pool, read_original);
-  if (!co_await completion.wait_for(kPaddingWaitTimeout) || !*original) co_return data;
-  const auto is_equal_or_zeroed = [](char received_byte, char original_byte) {
-    return received_byte == original_byte || received_byte == '\0';
-  };
-  if (received == **original || !std::ranges::equal(received, **original, is_equal_or_zeroed))
+  if (!co_await completion.wait_for(kPaddingWaitTimeout) || !*original ||
+      **original == data.get_view() ||
+      !differs_only_by_zeros(data.get_view(), **original, indexes) ||
+      !co_await wait_for_write_back(state, id, padding.begin)) {
     co_return data;
-  co_return Bytes(
-      std::string(data.get_view()).replace(padding.begin - offset, received.size(), **original));
+  }
+  co_return Bytes(std::move(**original));
 }
 
 Task<> protect_written_padding(MountState& state, KernelNodeId id, uint64_t offset, Bytes data,

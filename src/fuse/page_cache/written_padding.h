@@ -14,8 +14,9 @@ namespace reelfs::fuse {
 void record_written_padding(Request& request, KernelNodeId id, ByteSpan span, bool is_cached);
 
 // Returns the `data` of a cached write at `offset`, with the bytes that a write-back has zeroed
-// before the daemon has read the request. They stay zeros if the caller cannot be inspected.
-Task<Bytes> restore_zeroed_bytes(Request& request, KernelNodeId id, uint64_t offset, Bytes data);
+// before the daemon has read the request. They stay zeros if the caller's buffer is unknown.
+Task<Bytes> restore_zeroed_bytes(Request& request, KernelNodeId id, uint64_t offset, Bytes data,
+                                 bool is_append);
 
 // Must directly precede the successful reply to the write of `data` at `offset`.
 Task<> protect_written_padding(MountState& state, KernelNodeId id, uint64_t offset, Bytes data,
