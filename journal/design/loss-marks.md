@@ -55,3 +55,12 @@ The writers' `close` and exit wait for that. No write, `close` or rename has a f
 An entry covers all writes since the buffer was last empty, so it can include committed bytes.
 No mark is stored if the supervisor dies too, after 5 minutes without the shard, or for a store to a mapping that the kernel had not written back.
 A mark that was pending during a restart of the daemon has no entry in its successor.
+
+## Why these cases remain
+
+| Case | Reason |
+|---|---|
+| The daemon dies with its supervisor (`KnownIssueNoFrameIsReplacedAfterADaemonDiesWithItsSupervisor`) | No process knows of the write, and no server has heard of it. The servers have the same messages as from a writer that made no such write, whose file must be accepted. Only a request before the write returns would differ. |
+| A store that the kernel had not written back | The daemon has the same messages as without that store. |
+| `umount -f` during an outage, or an outage of 5 minutes | The writer's calls have ended, and the shard has not received the mark. A rename can reach it first, and is then the first case. |
+| The export stays read-only | The mark is a change, which that export must refuse. A mark's token is valid in every later session, so an exception would let a client that has lost its write access keep blocking renames. |

@@ -1,4 +1,6 @@
 // The publication of a file that has lost a write, by another mount or with its directory.
+#include <gtest/gtest-spi.h>
+
 #include "cluster/support/mount_open_files_fixture.h"
 
 namespace reelfs::cluster_test {
@@ -77,6 +79,20 @@ TEST_F(MountLossMarkTest, NoFrameIsReplacedWithTheFileOfADeadDaemon) {
   ASSERT_TRUE(lose_write_by_fault(fmt::format("kill -KILL $daemon_pid; {}", kStartNodeCommand)));
   EXPECT_EQ(rename_path("b/temporary", "b/frame"), EIO);
   EXPECT_EQ(read_file_text(open_file("b/frame")), "finished");
+}
+
+// Only these two processes know of the buffered write.
+TEST_F(MountLossMarkTest, KnownIssueNoFrameIsReplacedAfterADaemonDiesWithItsSupervisor) {
+  ASSERT_TRUE(run_script("printf finished >b/frame"));
+  ASSERT_TRUE(lose_write_by_fault(fmt::format(R"sh(
+    supervisor_pid=$(cat /proc/$daemon_pid/task/*/children | tr -d ' ')
+    kill -KILL $supervisor_pid
+    while [[ -e /proc/$supervisor_pid/exe ]]; do sleep 0.02; done
+    kill -KILL $daemon_pid
+    {})sh",
+                                              kStartNodeCommand)));
+  const int error_number = rename_path("b/temporary", "b/frame");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, EIO), "Which is: 0");
 }
 
 // The daemon gives up after 30 s.
