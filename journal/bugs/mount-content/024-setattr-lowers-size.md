@@ -17,5 +17,6 @@ or the return of `FUSE_NOTIFY_INVAL_ENTRY` with the file as its parent: `fuse_re
 race.
 
 **Still open.** If the caller gets no CPU for 5 s, `stat` returns a size that the kernel does not have yet. Patches on the kernel's mailing list show
-that some releases from about 6.19 omit the lock; from 6.19 to 7.2 the mount also waits for the caller's progress in `/proc`. No such kernel was
-tested.
+that some releases from about 6.19 omit the lock; from 6.19 to 7.2 the mount also waits for the caller's progress in `/proc`. The source of 7.2.12 takes the lock.
+In an emulated guest of that release, 34 tests of sizes, appends and mappings passed within 15 minutes, on a machine with a load above 100. One exceeded its time limit and one had not ended;
+both passed alone, in 101 and 295 s. Linux 6.19 to 7.1 was not tested.
