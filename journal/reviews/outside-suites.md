@@ -100,3 +100,20 @@ RECC2 now passes: a client other than Linux gets `NFS4ERR_NO_GRACE` if [its mach
 
 The eleven DELEG tests need delegations, which are optional. The other three are departures from RFC 8881 that a promise requires.
 COUR2 expects a conflicting lock 10 s after the lease. Linux is silent for two thirds of a lease, may then be cut off for 60 s, and waits up to 30 s to reconnect. Passing would take a lease of 240 s, and would double the time for which a dead machine blocks others.
+
+## The last runs before release 0.5.0
+
+The revisions and arguments are those above, on a disk, with a load of 80 to 100 from other work. The suites ran at the same time on three clusters, and fsx for 3 minutes. A node was killed every 4.5 s, except under pynfs.
+The mounts had five nodes, as in the section on that release. The NFS clients were two User-Mode Linux 6.1 guests, with the recommended options and `nconnect=4`. Only the first column is an optimized build.
+
+| Suite | a2f82ce0 | With the [size refresh for ranges](../bugs/nfs/nfs-lock-holder-zeroes-page.md#ranges) | 945428ab |
+|---|---|---|---|
+| pjdfstest; kills | 8,798 of 8,798; 35 | Not run | 8,798 of 8,798; 40 |
+| fsx on mounts: operations; kills | 51,285; 40 | Not run | 42,829; 41 |
+| pynfs, minor version 2 | 184 of 198 | Not run | 184 of 198 |
+| pynfs, minor version 1 | 170 of 184 | Not run | 170 of 184 |
+| Connectathon; kills | All pass; 70 | All pass; 57 | All pass; 81 |
+| fsx over NFS: operations | 49,343 | 76,687 | 38,548 |
+
+No fsx instance had a mismatch, and `fsck` was clean after each run with kills. The kills of an NFS run continued until Connectathon had ended, so fsx saw only a part of them.
+pynfs failed COUR2, EID5f, EID5fb and the eleven DELEG tests in each run. fsstress was not repeated.
