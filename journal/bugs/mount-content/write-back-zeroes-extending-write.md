@@ -36,12 +36,13 @@ Six workloads, also with `O_WRONLY` writers and records of 3 MB, had 0 of 1,925 
 | Always drop the page | The same cost, for programs without a mapping. |
 | Omit zeros from write-backs instead of withholding reads | It loses a store of zero to the new bytes. It is used only until a page that differs has been dropped. |
 
-**Tests.** The three tests of `MountWrittenPaddingTest` fail on Linux 6.18 without the fix. They also zero the page themselves, so they do not depend on the kernel's build.
+**Tests.** The first three tests of `MountWrittenPaddingTest` fail on Linux 6.18 without the fix. They also zero the page themselves, so they do not depend on the kernel's build.
 The earlier expected failure was skipped whenever the content was right, and so could not have announced a fix.
 
 **Regression**, found by another tester within minutes. For an append through `fcntl`, the buffer was read as if the call had begun at the daemon's size. A remote append and a `stat` can raise that after the kernel has chosen its offset.
 The buffer's first bytes then replaced real zeros, in 3 of 8,550 records. `AppendKeepsItsZerosBesideARemoteAppend` failed before.
-No offset is inferred now: the call must have one request or an explicit offset, every other byte of the request must equal the buffer, and the page must have had a write-back. A file without a mapping therefore gets only the kernel's bytes.
+An append must now have one request, every other byte of the request must equal the buffer, and the page must have had a write-back. A file without a mapping therefore gets only the kernel's bytes.
+That correction at first also omitted the descriptor's position, and the tester lost bytes of a `write` beyond 1 MiB in 54 of 106 files. `WriteBackBeforeTheRequestKeepsTheBytesOfASplitWrite` shows that. With the position, the tester's program had 0 of 59.
 
 **Cost.** From Linux 6.17, such a write needs two notifications, and a read of `/proc` if it has a zero. After a write-back of that page, the next store reads it again, which commits the buffered writes.
 A write whose buffer is a mapping of that page waits 5 s if the page is dropped before the daemon has read the buffer, in 3 of 65 writes of a tester beside `fadvise`.
@@ -53,8 +54,11 @@ The daemon's drop also discards a store beyond the old end of the file that prec
 | `write` and a read of it | 145, 156, 117 | 444, 368, 279 |
 | A store, `pwrite` and `fsync` | 1,865, 1,286, 912 | 3,268, 2,577, 3,289 |
 
-**Remains.** A request that arrives with zeros equals that of a program that writes zeros, so only the buffer can tell. It is unknown for AIO, io_uring, `splice`, a 32-bit program and a caller that the daemon cannot inspect. So is the start of a `write` or an append of several requests, as beyond 1 MiB.
+**Remains.** A request that arrives with zeros equals that of a program that writes zeros, so only the buffer can tell. It is unknown for AIO, io_uring, `splice`, a 32-bit program and a caller that the daemon cannot inspect. So is the start of a cached append of several requests, as beyond 1 MiB.
 `KnownIssueWriteBackBeforeTheRequestKeepsAnAsynchronousWrite` is an expected failure.
 
 **Attempt for those.** Every writable descriptor bypassed the page cache, by one more condition in `register_handle`. The expected failure then announced a fix.
 But a cached read of 4 KiB took 20 us instead of 1.4, and of 21 other tests, one lost a direct read into a mapping and two timed out. Each `mmap` of such a descriptor drops the file's pages. It was not kept.
+
+**Unexplained.** One emulated guest of Linux 6.18 printed nothing for 550 s on 64eb374a, under extending writes, truncations, stores and `sync_file_range`, on a heavily loaded machine. Its dump ended before the stacks of the callers.
+Eight further guests did not repeat that, and reading found no unbounded wait. Another guest of that kernel hung with the build before the fix, while a test started its node.

@@ -92,10 +92,11 @@ std::optional<WriteSource> SystemCall::find_write_source() const {
   const bool is_vector = is_one_of(number_, {SYS_writev, SYS_pwritev, SYS_pwritev2});
   if (!is_vector && !is_one_of(number_, {SYS_write, SYS_pwrite64})) return std::nullopt;
   const Registers registers = parse_registers(description_.c_str());
-  WriteSource source{registers.arguments[1], registers.arguments[2], is_vector};
-  if (!is_one_of(number_, {SYS_write, SYS_writev}) && registers.arguments[3] != UINT64_MAX &&
-      (flags_ & RWF_APPEND) == 0)
+  WriteSource source{registers.arguments[1], registers.arguments[2], is_vector,
+                     static_cast<int>(registers.arguments[0])};
+  if (!is_one_of(number_, {SYS_write, SYS_writev}) && registers.arguments[3] != UINT64_MAX)
     source.offset = registers.arguments[3];
+  source.is_append = (flags_ & RWF_APPEND) != 0;
   return source;
 }
 

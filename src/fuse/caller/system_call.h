@@ -12,8 +12,11 @@ struct WriteSource {
   uint64_t address = 0;
   uint64_t count = 0;
   bool is_vector = false;
-  // That of a pwrite or a pwritev, which O_APPEND overrides.
+  int descriptor = -1;
+  // Empty if the descriptor's position applies.
   std::optional<uint64_t> offset;
+  // The call has RWF_APPEND, or its request has O_APPEND.
+  bool is_append = false;
 };
 
 // The system call in which a thread waits for the mount. Every predicate but may_open_file,

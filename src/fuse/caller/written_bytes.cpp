@@ -1,10 +1,27 @@
 #include "fuse/caller/written_bytes.h"
 
+#include <fmt/format.h>
+
 #include <bit>
 #include <climits>
+#include <fstream>
 #include <utility>
 
 namespace reelfs::fuse {
+namespace {
+
+// The kernel advances a descriptor's position only at the end of a call.
+std::optional<uint64_t> read_call_offset(pid_t thread_id, const WriteSource& source) {
+  if (source.is_append) return std::nullopt;
+  if (source.offset) return source.offset;
+  std::ifstream info(fmt::format("/proc/{0}/task/{0}/fdinfo/{1}", thread_id, source.descriptor));
+  std::string label;
+  uint64_t position = 0;
+  if (!(info >> label >> position) || label != "pos:") return std::nullopt;
+  return position;
+}
+
+}  // namespace
 
 bool try_read_memory(pid_t thread_id, const std::vector<iovec>& sources, iovec destination) {
   return std::cmp_equal(
@@ -29,7 +46,7 @@ std::optional<std::string> read_written_bytes(pid_t thread_id, const WriteSource
   uint64_t call_length = 0;
   for (const iovec& buffer : *buffers) call_length += buffer.iov_len;
   const std::optional<uint64_t> call_offset =
-      call_length == span.get_length() ? span.begin : source.offset;
+      call_length == span.get_length() ? span.begin : read_call_offset(thread_id, source);
   if (!call_offset) return std::nullopt;
   uint64_t offset = *call_offset;
   std::vector<iovec> parts;

@@ -22,7 +22,7 @@ namespace reelfs::fuse {
                                                                  const WriteSource& source);
 
 // Returns the bytes of the call that belong to the request for `span`. Returns nothing if they are
-// unreadable, or if the call has several requests and no offset.
+// unreadable, or if the call is an append of several requests.
 [[nodiscard]] std::optional<std::string> read_written_bytes(pid_t thread_id,
                                                             const WriteSource& source,
                                                             ByteSpan span);

@@ -85,7 +85,7 @@ Task<Bytes> restore_zeroed_bytes(Request& request, KernelNodeId id, uint64_t off
   const pid_t thread_id = request.get_thread_id();
   auto source = SystemCall(co_await read_system_call(thread_id)).find_write_source();
   if (!source) co_return data;
-  if (is_append) source->offset.reset();
+  source->is_append |= is_append;
   const auto original = std::make_shared<std::optional<std::string>>();
   const ByteSpan span{offset, offset + data.size()};
   const auto read_original = [original, thread_id, source, span] {

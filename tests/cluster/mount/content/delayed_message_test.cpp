@@ -294,6 +294,16 @@ TEST_F(MountWrittenPaddingTest, SecondWriteBackBeforeTheRequestKeepsTheBytesOfAW
   EXPECT_EQ(write_back_before_request(write_data), kPaddingLength + 1);
 }
 
+TEST_F(MountWrittenPaddingTest, WriteBackBeforeTheRequestKeepsTheBytesOfASplitWrite) {
+  ASSERT_EQ(lseek(local_.get_value(), kHeaderSize, SEEK_SET), kHeaderSize);
+  const auto write_data = [&](char* data, size_t length) {
+    std::string suffix(size_t{2} << 20, 'x');
+    const std::array<iovec, 2> buffers = {{{data, length}, {suffix.data(), suffix.size()}}};
+    return writev(local_.get_value(), buffers.data(), buffers.size()) - std::ssize(suffix);
+  };
+  EXPECT_EQ(write_back_before_request(write_data), kPaddingLength + 1);
+}
+
 // The size rises after the kernel has chosen the offset, while it waits for the buffer.
 TEST_F(MountDelayedMessageTest, AppendKeepsItsZerosBesideARemoteAppend) {
   ASSERT_TRUE(run_script("printf own >b/source; truncate -s 4096 b/source; printf old >b/log"));
