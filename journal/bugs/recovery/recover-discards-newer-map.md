@@ -22,3 +22,6 @@ A request that delivers the map through the command was not built: the nodes of 
 **Test.** `RecoveryPlanTest.ControllerIsNotRecoveredUntilItsSurvivorHasTheNewestMap` fails without the fix.
 
 **Cost.** A node fetches maps only from its seeds and from the nodes that share a shard with it. If none of them can get the newest map, the survivor must be restarted with another seed. The error says so.
+
+**Remains** (found by an independent tester, a model). A survivor whose only living peer is a seed finds it slowly. With 16 shards per node, 2 of 5 runs of the command failed again; with 8, two runs took 33 and 132 s.
+`NodeAgent::fetch_map_from_peer` draws from a list that has each peer once per shared shard, but each seed only once. Removing the duplicates was not tried. A repetition of the command continues the wait.

@@ -21,3 +21,16 @@ With a snapshot, the `rmdir` of a newer directory waited for up to 192 s beside 
 **Tests.** `NfsWriteRate.OpensDoNotDelayTheReclamation` fails without the fix. `MinimumWriteRateTest.NewDirectoryOfAnotherShardIsRemovedBesideASnapshot` waited 14.3 s. The tester's script passes in both modes.
 
 **Cost.** A nearly full disk receives those steps in addition to its rate. While a shard is in debt, the removal of another shard's inode beside a snapshot takes one more round trip.
+
+## The seeds with small disks
+
+The 318 multiples of 11 up to 3,500 ran before and after the fix, with other changes in between. The fix neither ends these failures nor shows a clear effect on them.
+
+| Failure | Before | After |
+|---|---|---|
+| The writes exhausted a disk | 1749, 2057, 2629 | 2222 |
+| [The writes did not finish](writes-to-small-disks-do-not-finish.md) | 1848, 2189, 3234, 3300 | 1848, 2189, 2904, 2915, 3289 |
+| A call that adds nothing got `ENOSPC` below the margin | 957 | 957, 2057, 3234 |
+
+The seeds of the last row have snapshots. The manual allows that error for a file that a snapshot may have, but the checker does not, and it was left strict.
+In each of the three exhaustions before the fix, a shard transfer had failed within the last 13 s. They were not traced further.
