@@ -16,3 +16,4 @@
 - [A node served a request after the test had stopped it](stopped-node-serves-request.md)
 - [Three nodes did not start in an emulated guest](emulated-guest-starts-no-cluster.md)
 - [Two expected failures did not fail on Linux 7.3](expected-failures-depend-on-kernel.md)
+- [Repeated runs of the tests of real processes on Linux 7.3](repeated-runs-on-linux-7.3.md)

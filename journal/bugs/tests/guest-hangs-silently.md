@@ -41,7 +41,7 @@ A load average of 100 on 32 cores leaves a share of about 0.3. That case, with u
 | 0.30 | 3 | 194 to 196 | 59 to 60 |
 | 0.25 | 4 | 277 to 299 | 67 to 75 |
 
-Every run passed. A starved guest that was still starting its cluster also printed only eight stacks in 20 s, so that observation needs no busy loop.
+Those runs had a longer timeout, and passed. With the usual 290 s, eight of eight runs of four guests on one CPU timed out. One that was examined had printed only eight stacks in 20 s, so that observation needs no busy loop.
 Reading the truncating open, the write-backs and the getattr showed no deadlock. At a load average of 75 to 110, the whole guest test passed 56 times in User-Mode Linux, in 27 to 53 s, and 12 times in QEMU.
 
 Nothing was changed, because `make test` now gives each guest four CPUs. Two lanes instead of seven lower the idle cost only to 0.16 cores.
