@@ -32,5 +32,5 @@ The 318 multiples of 11 up to 3,500 ran before and after the fix, with other cha
 | [The writes did not finish](writes-to-small-disks-do-not-finish.md) | 1848, 2189, 3234, 3300 | 1848, 2189, 2904, 2915, 3289 |
 | A call that adds nothing got `ENOSPC` below the margin | 957 | 957, 2057, 3234 |
 
-The seeds of the last row have snapshots. The manual allows that error for a file that a snapshot may have, but the checker does not, and it was left strict.
+In the last row, seeds 957 and 3234 have snapshots, and 2057 renames to a longer name. The manual allows that error for such a rename and for a file that a snapshot may have, but the checker does not, and it was left strict.
 In each of the three exhaustions before the fix, a shard transfer had failed within the last 13 s. They were not traced further.
