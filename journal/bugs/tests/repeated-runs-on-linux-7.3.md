@@ -16,7 +16,7 @@ Tests that were new since 59b84637 also passed 218 runs of a selection of 58, wh
 ## `promises_hold_with_stripes` exceeded its limit for a call
 
 In four scopes a call was pending for 31 to 36 s, with a limit of 30 s. No answer was wrong. The load average reached 211 during that run, which took 206 s instead of 78 to 105 s.
-Calls already took 11 s before the first fault.
+In one of those scopes, calls took 10 s and more from its start.
 So twelve nodes probably had too little of their eight CPUs. That was not traced, and nothing was changed. In the passing run of 105 s, the longest call without a lock wait took 20.5 s.
 This test should not share its CPUs with other work.
 
