@@ -15,33 +15,34 @@ struct RevokeCredentialsArguments {
   bool is_forced = false;
 };
 
-// A misspelled name would leave the intended credential valid.
-Status check_name_was_issued(const RevokeCredentialsArguments& arguments) {
+// A misspelled name would leave the intended credential valid. Earlier releases have also issued
+// the names of servers to clients, and their revocation would stop those servers.
+Status check_revoked_name(const RevokeCredentialsArguments& arguments, const ClusterMap& map) {
   const ClusterDirectory directory(std::filesystem::absolute(arguments.config_path).parent_path());
-  ASSIGN_OR_RETURN(const std::optional<bool> was_issued, directory.was_name_issued(arguments.name));
-  if (!was_issued) {
-    fmt::print(
-        stderr,
-        "reelfs: warning: --name is not checked, because {} has no list of the issued names\n",
-        directory.get_path().native());
-  } else if (!*was_issued) {
+  ASSIGN_OR_RETURN(const std::optional<size_t> certificate_count,
+                   directory.count_issued_certificates(arguments.name));
+  if (certificate_count == 0) {
     return make_error(ErrorCode::kNotFound,
                       "{} has issued no credential with --name '{}'; --force revokes it anyway",
                       directory.get_path().native(), arguments.name);
   }
+  if (const std::optional<NodeId> node = parse_node_credential_name(arguments.name)) {
+    if (node->value < map.nodes.size() &&
+        (certificate_count == 1 || map.nodes[node->value].state == NodeState::kRemoved))
+      return {};
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--name '{}' may belong to a client, but would revoke the server node {} for ever. "
+        "Revoke a client with --certificate, or the server with --force",
+        arguments.name, *node);
+  }
+  if (!certificate_count) {
+    fmt::print(
+        stderr,
+        "reelfs: warning: --name is not checked, because {} has no list of the issued names\n",
+        directory.get_path().native());
+  }
   return {};
-}
-
-// Earlier releases have issued the names of servers to clients too.
-Status check_name_is_not_a_server(const std::string& name, const ClusterMap& map) {
-  const std::optional<NodeId> node = parse_node_credential_name(name);
-  if (!node ||
-      (node->value < map.nodes.size() && map.nodes[node->value].state == NodeState::kRemoved))
-    return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "--name '{}' would revoke the cluster's server node {} for ever. Revoke a "
-                    "client of that name with --certificate; --force revokes the server too",
-                    name, *node);
 }
 
 Status revoke_holder_credentials(const RevokeCredentialsArguments& arguments) {
@@ -60,11 +61,9 @@ Status revoke_holder_credentials(const RevokeCredentialsArguments& arguments) {
                       "this would revoke the credential of {}; use another administrator's",
                       arguments.config_path);
   }
-  if (!arguments.name.empty() && !arguments.is_forced)
-    RETURN_IF_ERROR(check_name_was_issued(arguments));
   ASSIGN_OR_RETURN(const auto client, AdminClient::connect_to_cluster(arguments.config_path));
-  if (!arguments.is_forced)
-    RETURN_IF_ERROR(check_name_is_not_a_server(arguments.name, client->get_connection().get_map()));
+  if (!arguments.name.empty() && !arguments.is_forced)
+    RETURN_IF_ERROR(check_revoked_name(arguments, client->get_connection().get_map()));
   RETURN_IF_ERROR(client->run_task(admin::revoke_credential(client->get_connection(), revocation)));
   fmt::print("Revoked {} of '{}'.\n",
              revocation.serial_number == 0
@@ -87,7 +86,7 @@ void add_revoke_credentials_command(CLI::App& app) {
       ->type_name("FILE");
   selection.require_option(1);
   command.add_flag("--force", arguments->is_forced,
-                   "Revoke a --name that was never issued, or is a server's");
+                   "Revoke a --name that was never issued, or that a server may share");
   set_command_action(command, [arguments] { return revoke_holder_credentials(*arguments); });
 }
 

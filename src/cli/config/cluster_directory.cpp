@@ -183,11 +183,12 @@ Status ClusterDirectory::retire_authority() const {
   return write_authority(authority);
 }
 
-Result<std::optional<bool>> ClusterDirectory::was_name_issued(const std::string& name) const {
+Result<std::optional<size_t>> ClusterDirectory::count_issued_certificates(
+    const std::string& name) const {
   if (!does_path_exist(path_ / kIssuedNamesName)) return std::nullopt;
   ASSIGN_OR_RETURN(const std::string names, read_whole_file(path_ / kIssuedNamesName));
   const std::vector<std::string> lines = absl::StrSplit(names, absl::ByAnyChar("\r\n"));
-  return std::ranges::find(lines, name) != lines.end();
+  return static_cast<size_t>(std::ranges::count(lines, name));
 }
 
 Status ClusterDirectory::remove_files(size_t node_count) const {

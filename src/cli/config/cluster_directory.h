@@ -68,7 +68,8 @@ class ClusterDirectory {
   // Removes the certificate that does not belong to the authority's key.
   Status retire_authority() const;
   // Returns nothing if the directory has no list of the issued names.
-  [[nodiscard]] Result<std::optional<bool>> was_name_issued(const std::string& name) const;
+  [[nodiscard]] Result<std::optional<size_t>> count_issued_certificates(
+      const std::string& name) const;
   // Removes what create_cluster wrote and everything in the nodes' subdirectories.
   Status remove_files(size_t node_count) const;
 

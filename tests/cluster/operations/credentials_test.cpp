@@ -70,9 +70,14 @@ TEST_F(CredentialsTest, NameOfAServerIsNotIssuedOrRevokedByMistake) {
   const std::string revoke = "reelfs revoke-credentials --config cluster/client.toml --name ";
   EXPECT_TRUE(expect_failure(issue + "node-1", 1, "is reserved for a server"));
   EXPECT_TRUE(expect_failure(issue + "node-17", 1, "is reserved for a server"));
-  EXPECT_TRUE(expect_failure(revoke + "node-1", 1, "server node 1"));
+  // An earlier release has issued both names to clients.
+  ASSERT_TRUE(run_script(R"(printf 'node-1\nnode-17\n' >>cluster/issued-names)"));
+  EXPECT_TRUE(expect_failure(revoke + "node-1", 1, "server node 1 "));
+  EXPECT_TRUE(expect_failure(revoke + "node-17", 1, "server node 17 "));
   EXPECT_TRUE(run_script(issue + "node-01 && " + revoke + "node-01"));
   EXPECT_TRUE(run_script(revoke + "node-17 --force"));
+  ASSERT_TRUE(kill_nodes({2}));
+  EXPECT_TRUE(run_script(revoke + "node-2"));
 }
 
 TEST_F(CredentialsTest, IssuedNamesMayHaveCrlfAndLackTheLastLineBreak) {
