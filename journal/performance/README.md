@@ -51,3 +51,4 @@ Profiles, rooflines and each change's own gain. The figures are those of their t
 - [A first launch on a slow network](slow-network-launch.md)
 - [Compaction under creates and deletions](tombstone-compactions.md)
 - [Creates and deletions beyond a hot directory's capacity](hot-directory-overload.md)
+- [What the last fixes of 0.5.0 cost](cost-of-the-fixes.md)

@@ -45,3 +45,9 @@ Independent checks, outside suites, and leads from reading.
 - [Review of `--kernel-cache-mode checked`](checked-mode.md)
 - [Review of the changed tests, gates and promises up to 7e6bb938](changed-tests-and-promises.md)
 - [Independent test of the operator's tools in 0.5.0](operator-tools-of-0.5.0.md)
+- [Histories of the core and the mounts](histories-of-0.5.0.md)
+- [Review of the last fixes to the mount's writes, locks and exports](last-fixes-of-mounts.md)
+- [Review of the last fixes of the servers, NFS and the commands](last-fixes-of-servers.md)
+- [The limits of the release candidate, on 145 machines](limits-of-0.5.0.md)
+- [Review of the last changes before release 0.5.0](changed-tests-of-0.5.0.md)
+- [The last check of release 0.5.0](last-check-of-0.5.0.md)
