@@ -56,6 +56,8 @@ The daemon's drop also discards a store beyond the old end of the file that prec
 
 **Remains.** A request that arrives with zeros equals that of a program that writes zeros, so only the buffer can tell. It is unknown for AIO, io_uring, `splice`, a 32-bit program and a caller that the daemon cannot inspect. So is the start of a cached append of several requests, as beyond 1 MiB.
 `KnownIssueWriteBackBeforeTheRequestKeepsAnAsynchronousWrite` is an expected failure.
+The last tester found one more case: a store to the write's old bytes during the call fails the comparison with the buffer, so the new bytes stay zeros (27 of 34 files; 16 of 17 before any fix, and 0 of 33 at 184c3373).
+Comparing only the bytes from the padding on would probably fix it. That was not tried, because no tester could have checked it before the release. It has no expected failure.
 
 **Attempt for those.** Every writable descriptor bypassed the page cache, by one more condition in `register_handle`. The expected failure then announced a fix.
 But a cached read of 4 KiB took 20 us instead of 1.4, and of 21 other tests, one lost a direct read into a mapping and two timed out. Each `mmap` of such a descriptor drops the file's pages. It was not kept.

@@ -17,4 +17,4 @@
 - [Three nodes did not start in an emulated guest](emulated-guest-starts-no-cluster.md)
 - [Two expected failures did not fail on Linux 7.3](expected-failures-depend-on-kernel.md)
 - [Repeated runs of the tests of real processes on Linux 7.3](repeated-runs-on-linux-7.3.md)
-- [Two unexplained stalls of the last tests (open)](unexplained-stalls-of-0.5.0.md)
+- [Unexplained stalls of the last tests (open)](unexplained-stalls-of-0.5.0.md)
