@@ -51,3 +51,4 @@ Independent checks, outside suites, and leads from reading.
 - [The limits of the release candidate, on 145 machines](limits-of-0.5.0.md)
 - [Review of the last changes before release 0.5.0](changed-tests-of-0.5.0.md)
 - [The last check of release 0.5.0](last-check-of-0.5.0.md)
+- [The scripts, seeds and long checks of release 0.5.0](release-checks-of-0.5.0.md)
