@@ -18,3 +18,4 @@
 - [Two expected failures did not fail on Linux 7.3](expected-failures-depend-on-kernel.md)
 - [Repeated runs of the tests of real processes on Linux 7.3](repeated-runs-on-linux-7.3.md)
 - [Unexplained stalls of the last tests (open)](unexplained-stalls-of-0.5.0.md)
+- [A test took a reply that was counted late for a cached name](reply-is-counted-late.md)

@@ -124,13 +124,24 @@ class CachedMountTest(unittest.TestCase):
         self.addCleanup(os.close, descriptor)
         return descriptor
 
+    def read_write_count(self):
+        return int(os.pread(self.counters, 4096, 0).split(b"syscw:")[1].split()[0])
+
     def count_replies(self, function):
-        """The daemon makes one write per reply."""
-        def read_count():
-            return int(os.pread(self.counters, 4096, 0).split(b"syscw:")[1].split()[0])
-        first_count = read_count()
+        """The daemon makes one write per reply. The kernel counts it after it has woken the caller, so the last can be missing."""
+        first_count = self.read_write_count()
         function()
-        return read_count() - first_count
+        return self.read_write_count() - first_count
+
+    def is_cached_after_all_replies(self, path):
+        """Like is_cached, but a reply that is counted late cannot hide a lookup."""
+        first_count = self.read_write_count()
+        if not self.is_cached(path):
+            return False
+        wait_until(lambda: all(state != "R" for _, state in self.list_thread_states()))
+        late_count = self.read_write_count() - first_count
+        component_count = len((self.local / path).relative_to(self.control).parts)
+        return late_count <= (0 if CACHES_ATTRIBUTES else component_count)
 
     def is_cached(self, path, user=0, group=0, check_count=0):
         """True if a stat of the local `path` sends no lookup.

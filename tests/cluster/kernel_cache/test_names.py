@@ -152,7 +152,7 @@ class NameTest(CachedMountTest):
         wait_until((self.control / "delayed").exists)
         self.move_shot("wip/renamed")
         for _ in iterate_until_leased():
-            self.assertFalse(self.is_cached("wip/renamed"))
+            self.assertFalse(self.is_cached_after_all_replies("wip/renamed"))
         self.release_reply()
         lookup.result(TIMEOUT_SECONDS)
         self.assertEqual(self.list_successful_calls(), {})
